@@ -10,7 +10,7 @@ black hole, large echoes waited behind reads on the bulk lane, and a faulty gate
 
 | Part | Job |
 | --- | --- |
-| `cluster/link_monitor` | Measures. One probe of 10,000 bytes each way, on its own lane, every 200 ms with a timeout of 300 ms. Three failures among eight fail the link, and eight answers clear it |
+| `cluster/link_monitor` | Measures. One probe of 10,000 bytes each way, on its own lane, every 200 ms with a timeout of 300 ms. A probe also fails if it is 180 ms slower than the link's fastest. Three failures fail the link, and eight consecutive answers reset the count |
 | `controller/reported_links` | Collects the failed links that heartbeats report. They only start a cross-check |
 | `controller/cross_check` | Polls five gateways and the suspects, which probe each other and three targets. The same witnesses probe silent members |
 | `controller/exclusions` | A pure function from the graph of processes to the excluded ones |
@@ -43,10 +43,61 @@ with their exceptions for mounting targets, replaced addresses and congestion.
 
 **Version 0.3.0.** The probe is the old `kProbeNode` with a payload, which an old node answers without repeating it. An old witness cannot be polled, so it
 gets its peers in heartbeat replies and reports in heartbeats, as it always did. An old controller gets the same `unresponsive_addresses` as before,
-without the links whose latest probe succeeded. While versions are mixed, an old standby never takes over from a running controller, and an old target does not relay.
+without the links whose last two probes succeeded. While versions are mixed, an old standby never takes over from a running controller, and an old target does not relay.
+
+## Tuning on real TCP
+
+The processes ran in one network namespace with an MTU of 1,500 and no segmentation offload, and nftables dropped a random share of the packets in both directions.
+The load was the fault tests' 300 operations/s, each fault lasted 25 s, and the machine's 32 cores had a load of 40 to 60.
+
+A separate echo of 10,000 bytes every 200 ms, on 40 connections for 10 s, showed what a timeout can see. The figures are the shares of late replies.
+
+| Loss | 1% | 2% | 5% | 10% | 20% | 40% |
+| --- | --- | --- | --- | --- | --- | --- |
+| Over 180 ms, which is any retransmission timeout | 0.02 | 0.05 | 0.16 | 0.46 | 0.95 | 1.00 |
+| Over 300 ms | 0.00 | 0.00 | 0.03 | 0.22 | 0.89 | 0.99 |
+
+The next table has the longest wait of each run, in seconds, while every link of the busiest of two gateways lost packets. Each row adds to the previous one. A star means that the gateway was not excluded.
+
+| Version | 5% | 7% | 10% | 20% | 40% |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 4.5 | | 3.8* | | |
+| Three of eight probes exceed 300 ms | 8.4* | | 11.6* | 3.1 | 2.5 |
+| A probe also fails at 180 ms above the fastest one | 7.2*, 4.6* | | 2.5 | | |
+| Three failures in a series, instead of among eight | 5.6*, 4.8*, 6.1* | 14.0 | 2.7 | 1.9 | 1.9 |
+| A link counts as failing for two probes, not one | 3.8, 4.3, 4.3, 3.6, 8.6 | 6.4, 12.6, 2.5 | | | |
+| Any loss to three failure domains supports one failed link (final) | 4.8, 3.7 | 3.0, 5.8, 2.3 | 2.4 | 2.7 | 2.3 |
+
+Heavy loss was never the difficulty. The range from 5 to 10% was: a 16 KiB write needs several connections in turn, so the owner's throughput collapses while seven of eight probes succeed.
+The fourth row stayed blind for a reason that only a trace showed. A retransmission releases the late probe and the next one together, so "the latest probe failed" was true for
+microseconds, and neither a heartbeat nor a poll ever saw it.
+
+Other runs of the final version, one each:
+
+| Loss | Result | Longest wait |
+| --- | --- | --- |
+| 5% on one gateway, except to the controller | Excluded after 3.7 s | 4.2 s |
+| 2% on one gateway | Excluded after 2.6 s. It was not in three runs of earlier versions | 0.6 s |
+| 20% that moves between two gateways every 12 s | Each is excluded within about 2 s. Up to two healthy targets are excluded briefly, while both gateways' results show loss | 3.3 s |
+| 10% on a target | Excluded after 1.7 s | 0.3 s |
+| 20% on the active controller of three | One takeover | 0.3 s |
+| 2% on all links of all three gateways | Nobody is excluded | 0.8 s |
+| 5% on all of them | Ten exclusions of gateways and targets, and five failovers | 8.5 s |
+
+## What remains
+
+- **Loss on the whole network** of about 5% causes needless exclusions. The rule that a faulty node must have twice the loss of the best one stops most, but the best of a few means over
+  eight probes is often 0. The less sensitive versions had 0 to 1 exclusions there, with waits of 5.6 and 8.7 s. A mean over a longer time would separate the cases, and was not built.
+- At 5 to 7% a gateway is often included again once, because its first exclusion has no hold.
+- A link that is slow but delivers each probe in time is not detected, nor is one whose round trip exceeds 300 ms usable. `stall_timeout` and the starvation detector cover the first case.
+- A target that the controller does not hear stays up with its last report. In a new term it has none, so the status calls it down, while the gateways keep using it.
 
 ## Wrong guesses
 
+- **The probes caused the overload that they measured.** A gateway that opened a range through a link of 1,000 packets/s found 69 of 640 targets late, probed 32 of them five times per second,
+  and lost its heartbeats. With more than eight links in doubt the probes now slow down, and a target is first asked with a small request.
+- **An excluded gateway still made clients wait 10 s.** Its writes waited 4 s for credits, and a large body repeated its pieces for 10 s. Both now give up when the gateway is not ready.
+- **A healthy target was excluded on one gateway's evidence,** while the other's first probe was pending. A target now needs two.
 - **An overloaded controller was replaced again and again.** While 1,000 nodes registered through links of 4,000 packets/s, the active controller's probes timed out and the idle
   standbys' succeeded. There were six terms in 40 s, each of which sent every node the whole map, and the cluster never started. Doubling the delay of each takeover was not enough.
   A controller now reports no links while registrations and late heartbeats exceed the prompt ones by over 20 per second. One that is cut off gets few requests, and prompt ones.
@@ -54,4 +105,4 @@ without the links whose latest probe succeeded. While versions are mixed, an old
 - **The same evidence does not always give the same decision.** The bonus for an earlier exclusion changes the order of the greedy search, and in some graphs of six nodes that adds
   a target in the second round. The test now requires a fixed point within three rounds, and all graphs have one.
 - **A healthy gateway became unready when an owner returned**, without a controller. The target that it asked reached the owner while its own link still needed eight answers. That rule now needs three consecutive checks.
-- **A gateway reported a target only after a small request had failed.** On TCP that happens behind a lost large one, but not in the simulator, and it took 1 s. It now probes as soon as it suspects the target.
+- **A gateway reported a target only after a small request had failed.** On TCP that happens behind a lost large one, but not in the simulator, and it took 1 s. It now probes as soon as it suspects the target, unless it suspects more than eight.

@@ -15,7 +15,7 @@ from support.faults import (
     wait_until_healthy,
     wait_until_ranges_leave,
 )
-from support.process import wait_until
+from support.process import run_command, wait_until
 from support.s3 import KIB, create_client
 
 # Longer than the promised 10 s, so that a request that waits for the partition to heal fails the history check.
@@ -30,6 +30,10 @@ def cluster(partitionable_cluster):
 
 def list_other_names(cluster, names):
     return [name for name in list_names(cluster) if name not in names]
+
+
+def list_unreachable_names(cluster):
+    return [node["name"] for node in cluster.get_status()["nodes"] if node["state"] == "unreachable"]
 
 
 @pytest.mark.parametrize("direction", ["both", "outbound", "inbound"])
@@ -68,7 +72,7 @@ def test_owner_whose_link_drops_large_packets(cluster, one_way):
         start_time = time.monotonic()
         wait_until(lambda: try_put_object(client), "a PUT succeeds")
         assert time.monotonic() - start_time < 10
-        assert [node["name"] for node in cluster.get_status()["nodes"] if node["state"] == "unreachable"] == [owner]
+        assert list_unreachable_names(cluster) == [owner]
 
 
 def wait_for_failover(client):
@@ -94,6 +98,17 @@ def test_failover_while_links_of_most_gateways_drop_large_packets(cluster):
     del gateways[cluster.endpoints.index(client.meta.endpoint_url)]
     with cluster.drop_packets(list_names(cluster), gateways, one_way=True, condition=LARGE_PACKETS):
         wait_for_failover(client)
+
+
+def test_gateway_that_loses_packets_is_excluded(cluster):
+    """The loss spares its heartbeats. With an ordinary MTU, and no segmentation offload, a write has many packets."""
+    run_command("ip", "link", "set", "lo", "mtu", "1500", "gso_max_segs", "1")
+    with run_scenario(cluster):
+        gateway = find_busiest_gateway(cluster)
+        peers = [name for name in list_names(cluster, "gateway") + list_names(cluster, "target") if name != gateway]
+        with cluster.drop_packets([gateway], peers, condition="numgen random mod 100 < 20"):
+            wait_until(lambda: list_unreachable_names(cluster) == [gateway], f"only {gateway} is unreachable", 10)
+            wait_until_ranges_leave(cluster, gateway)
 
 
 def test_gateway_whose_link_to_etcd_drops_large_packets(cluster):

@@ -45,6 +45,9 @@ class ManualRuntime : public Runtime {
     run_task(sleep());
   }
 
+  // Advances the clock without running any task, as a pause of the process does.
+  void skip_time(Duration duration) { now_ += duration; }
+
  private:
   TimePoint now_ = TimePoint(1h);
   std::mt19937_64 random_;

@@ -82,6 +82,18 @@ TEST_F(LinkMonitorTest, ProbeThatNeedsARetransmissionFails) {
   EXPECT_EQ(report_count_, 1);
 }
 
+TEST_F(LinkMonitorTest, DiscardsProbesDuringWhichItsOwnThreadWasPaused) {
+  network_.set_extra_delay("peer", 50ms);
+  suspect_peer(1s);
+  for (int count = 0; count < 20; ++count) {
+    monitor_.suspect_link("peer");
+    runtime_.run_for(10ms);
+    runtime_.skip_time(700ms);
+  }
+  EXPECT_GT(probe_count_, 10);
+  EXPECT_EQ(report_count_, 0);
+}
+
 TEST_F(LinkMonitorTest, DoesNotReportDistantPeerOrBriefStall) {
   network_.set_extra_delay("peer", 250ms);
   suspect_peer(30s);

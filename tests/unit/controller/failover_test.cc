@@ -87,6 +87,29 @@ TEST_F(FailoverTest, ExcludesGatewayWhileItsPeersCannotReachIt) {
   EXPECT_TRUE(wait_until([&] { return has_route_to("gateway-1"); }, 3s));
 }
 
+// Like those of version 0.3.0, the other gateways cannot be polled, and report only in their heartbeats.
+TEST_F(FailoverTest, OldWitnessesAreHeardAndNotExcluded) {
+  start_cluster({.range_count = 3});
+  for (const char* address : {"gateway-0:0", "gateway-2:0"}) {
+    gateways_[address]->get_dispatcher().register_handler(kTestLinks, [](const pb::TestLinksRequest&) {
+      return Result<pb::TestLinksResponse>(make_error(ErrorCode::kNotImplemented, "no handler"));
+    });
+  }
+  partition_nodes("gateway-1", "target");
+  gateways_["gateway-1:0"]->get_membership().report_unresponsive_peer("target-0");
+  runtime_.run_for(5s);
+  EXPECT_THAT(get_problem_codes(), testing::ElementsAre("gateway_unreachable", "peer_unreachable"));
+  EXPECT_EQ(get_node_state("gateway-1"), "unreachable");
+
+  // Only the old gateways' reports show that the target is at fault.
+  network_.select_fault = nullptr;
+  runtime_.run_for(10s);
+  partition_nodes("gateway", "target-0");
+  gateways_["gateway-1:0"]->get_membership().report_unresponsive_peer("target-0");
+  runtime_.run_for(5s);
+  EXPECT_THAT(get_problem_codes(), testing::ElementsAre("target_unreachable", "peer_unreachable"));
+}
+
 TEST_F(FailoverTest, ReassignsStalledRangeSoonIfOwnerCannotReachTargets) {
   start_cluster({.range_count = 3});
   partition_nodes("gateway-1", "target");
