@@ -9,7 +9,7 @@
 **Fix for the AWS CLI 2.** It names its command in `User-Agent` (`md/command#s3.mv`; version 2.34.24 was traced). Such a request gets 400 if it would copy, download or delete an open trip. A closed trip cannot grow, and
 the ETag that the CLI sends with each range must match exactly. The first attempt answered 412, which the CLI takes for an existing destination: it skipped the key, and exited with 0.
 
-**Cost.** `aws s3 mv` also refuses an open trip that is idle. Close it, or use the conditional move of [the manual](../../docs/s3-api.md#append). An idle time cannot decide this, as a vehicle may resume at any time.
+**Cost.** `aws s3 mv` also refuses an open trip that is idle. Close it, or use the conditional move of [the manual](../../docs/clients.md#copy-or-move-a-trip). An idle time cannot decide this, as a vehicle may resume at any time.
 
 **Other clients cannot be refused.** These two histories consist of the same requests:
 
