@@ -231,16 +231,12 @@ CrossCheck::Verdict CrossCheck::get_verdict(uint32_t node_id) const {
 }
 
 std::vector<GraphLink> CrossCheck::list_links() const {
-  const auto is_excluded = [&](uint32_t node_id) {
-    return state_.members.at(participants_.at(node_id).id).is_excluded;
-  };
   std::map<ReportedLinks::NodePair, GraphLink> merged;  // Of both directions.
   for (const auto& [node_ids, link] : links_) {
     const auto [first_id, second_id] = std::minmax(node_ids.first, node_ids.second);
     GraphLink& edge = merged.try_emplace({first_id, second_id}, first_id, second_id).first->second;
     edge.loss = std::max(edge.loss, static_cast<double>(link.report.failure_count()) / link.report.probe_count());
-    edge.is_failed |=
-        link.is_confirmed || (is_failing(link.report) && (is_excluded(first_id) || is_excluded(second_id)));
+    edge.is_failed |= link.is_confirmed;
   }
   std::vector<GraphLink> links;
   std::ranges::copy(merged | std::views::values, std::back_inserter(links));
@@ -249,7 +245,11 @@ std::vector<GraphLink> CrossCheck::list_links() const {
 
 bool CrossCheck::has_results(uint32_t node_id) const {
   const Participant* participant = find_value(participants_, node_id);
-  return participant != nullptr && state_.uptime - participant->start_time >= kMinTestDuration;
+  if (participant == nullptr || state_.uptime - participant->start_time < kMinTestDuration) return false;
+  return std::ranges::none_of(links_, [&](const auto& entry) {
+    const auto& [node_ids, link] = entry;
+    return (node_ids.first == node_id || node_ids.second == node_id) && is_failing(link.report) && !link.is_confirmed;
+  });
 }
 
 }  // namespace zonestore

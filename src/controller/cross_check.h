@@ -29,7 +29,7 @@ class CrossCheck {
   // Returns what the witnesses say about a node with an overdue member.
   Verdict get_verdict(uint32_t node_id) const;
   std::vector<GraphLink> list_links() const;
-  // Returns whether the node has been tested for long enough to show a failed link.
+  // Returns whether the node has been tested for long enough to show a failed link, and none awaits its confirmation.
   bool has_results(uint32_t node_id) const;
   // A node of version 0.3.0 cannot be polled. The replies to its heartbeats name these peers instead.
   std::vector<std::string> list_unpolled_addresses(const Member& member) const;

@@ -75,6 +75,21 @@ TEST_F(LinkFailureTest, OwnerThatLosesLargeMessagesToTargetsIsExcludedUntilTheRe
   EXPECT_THAT(write_and_list_failed_nodes(2s), IsEmpty());
 }
 
+// The cross-check ends while the gateway is silent. It then reports its failed links before any other link has a result.
+TEST_F(LinkFailureTest, ExcludedGatewayThatMissesHeartbeatsBlamesNoPeer) {
+  const Node& owner = get_gateway(/*is_owner=*/true);
+  set_defects(owner, {Role::kGateway}, kBlackHole);
+  set_defects(owner, {Role::kTarget}, {.packet_loss_probability = 0.1});
+  expect_exclusion({&owner});
+  for (const Duration silence : {1s, 2s, 3s, 4s}) {
+    set_defects(owner, {Role::kController}, {.max_message_bytes = 1});
+    simulator.run_for(silence);
+    set_defects(owner, {Role::kController}, {});
+    EXPECT_THAT(write_and_list_failed_nodes(4s), testing::ElementsAre(owner.process.get_name()));
+  }
+  EXPECT_EQ(get_status().failover_count(), 1);
+}
+
 TEST_F(LinkFailureTest, TwoOfThreeGatewaysLoseLargeMessages) {
   const Node& owner = get_gateway(/*is_owner=*/true);
   const Node& other = get_gateway(/*is_owner=*/false);
