@@ -269,8 +269,9 @@ Task<> FailureDetector::probe_member(MemberId id, uint64_t boot_id, std::string 
   member->is_probing = false;
   member->failed_probe_time = reply ? std::nullopt : std::optional(start_time);
   member->is_mounting = reply ? !reply->message.calls_controller() : has_error(reply, ErrorCode::kUnavailable);
-  // On a congested link, a connection also fails by its timeout.
-  const bool is_conclusive = state_.is_congested ? member->is_reported : hears_most_nodes_;
+  // On a congested or failed link, a connection also fails by its timeout.
+  const bool is_reached_target = member->role == pb::NODE_ROLE_TARGET && is_running_unheard(*member);
+  const bool is_conclusive = !is_reached_target && (state_.is_congested ? member->is_reported : hears_most_nodes_);
   if (has_error(reply, ErrorCode::kUnreachable) && is_conclusive) {
     ZS_PROBE("controller.connection_refused");
     if (member->liveness == Liveness::kDown) co_return;

@@ -75,7 +75,8 @@ TEST_F(LinkFailureTest, OwnerThatLosesLargeMessagesToTargetsIsExcludedUntilTheRe
   EXPECT_THAT(write_and_list_failed_nodes(2s), IsEmpty());
 }
 
-// The cross-check ends while the gateway is silent. It then reports its failed links before any other link has a result.
+// The cross-check ends while the gateway is silent. It then reports its failed links before any other link has a
+// result.
 TEST_F(LinkFailureTest, ExcludedGatewayThatMissesHeartbeatsBlamesNoPeer) {
   const Node& owner = get_gateway(/*is_owner=*/true);
   set_defects(owner, {Role::kGateway}, kBlackHole);

@@ -71,6 +71,20 @@ TEST_F(PartialPartitionTest, LastControllerDeclaresNoTargetDownThatGatewaysReach
   EXPECT_THAT(codes, Contains("controller_unreachable"));
 }
 
+// On TCP, a connection through a link that drops packets fails after 3 s, with the error code of a refused one.
+TEST_F(PartialPartitionTest, FailedConnectionDeclaresNoTargetDownThatGatewaysReach) {
+  const Node& target = *cluster.get_nodes(Role::kTarget).front();
+  partition_node(target, cluster.get_nodes(Role::kController));
+  simulator.run_for(3s);
+  for (const Node* node : cluster.get_nodes(Role::kController))
+    cluster.get_network().set_link_state(node->process, target.process, LinkState::kRefusing);
+  simulator.run_for(5s);
+  EXPECT_THAT(list_problem_codes(), testing::ElementsAre("controller_unreachable"));
+  cluster.get_nodes(Role::kTarget).front()->process.crash_process();
+  simulator.run_for(2s);
+  EXPECT_THAT(list_problem_codes(), Contains("target_down"));
+}
+
 TEST_F(PartialPartitionTest, ControllerWithoutLinksToGatewaysResigns) {
   Node& survivor = get_gateway(/*is_owner=*/false);
   partition_node(*controller, cluster.get_nodes(Role::kGateway));
