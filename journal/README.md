@@ -39,6 +39,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [append-path.md](append-path.md) | Loop pacing, packed rounds, deadlines, and randomized trials of each change |
 | | [overload.md](overload.md) | Load shedding, credits, read pacing, TLS reconnects and stalled readers |
 | | [read-path.md](read-path.md) | The chunk cache, zero-copy replies and vectorized MD5 |
+| | [following.md](following.md) | Streaming a live trip: hints from the owner, stalled followers, proxies and players |
 | | [build-flags.md](build-flags.md) | Profile-guided and link-time optimization |
 | | [cache-misses.md](cache-misses.md) | What reads, small batches and cache misses cost; huge pages and prefetching |
 | | [s3-front-end.md](s3-front-end.md) | Slow clients, credentials, conformance, form uploads and pipelined PUTs |

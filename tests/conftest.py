@@ -2,12 +2,21 @@
 
 import contextlib
 import os
+import shutil
 import uuid
 
 import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
 from support.cluster import run_cluster
 from support.raw_http import RawClient
 from support.s3 import ISOLATION_VARIABLES, create_client
+
+CHROMIUM_FLAGS = [
+    *("--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking"),
+    *("--disable-component-update", "--disable-sync", "--disable-dev-shm-usage", "--no-proxy-server"),
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+]
 
 
 def pytest_configure():
@@ -46,3 +55,15 @@ def bucket(s3):
 @pytest.fixture(scope="session")
 def raw_client(shared_cluster):
     return RawClient(shared_cluster.endpoints[0], shared_cluster.credentials)
+
+
+@pytest.fixture
+def browser():
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    for flag in CHROMIUM_FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
+        options.add_argument(flag)
+    driver_path = shutil.which("chromedriver")
+    assert driver_path, "chromedriver is not on PATH"
+    with webdriver.Chrome(options=options, service=Service(driver_path)) as driver:
+        yield driver

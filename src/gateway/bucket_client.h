@@ -26,6 +26,7 @@ class BucketClient {
   // or recorded also causes, call send_request(). After a success, call bind_to_bucket().
   ReadyOrTask<Result<void>> try_send_write(std::string_view object_key, WriteRequest& request, WriteResponse& response);
   void bind_to_bucket() { is_bound_ = true; }
+  void stop_reporting_generation() { generation_ = nullptr; }
   // See RangeClient::admit_body().
   Task<Result<void>> admit_body(std::string_view object_key);
   bool is_isolated() const { return ranges_->is_isolated(); }

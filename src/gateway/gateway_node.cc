@@ -1,6 +1,7 @@
 #include "gateway/gateway_node.h"
 
 #include "gateway/catalog_guard.h"
+#include "gateway/change_notifier.h"
 #include "gateway/gateway_service.h"
 #include "gateway/kept_object_service.h"
 #include "gateway/range_host.h"
@@ -30,7 +31,9 @@ struct GatewayNode::Components {
   MaintenanceServices maintenance{environment, segments, config.maintenance};
   Incarnation incarnation{runtime, membership};
   MutationFence fence{environment, membership, incarnation};
-  RangeHost host{segments, environment.coordinator, membership, maintenance, fence, config.range};
+  ChangeNotifier change_notifier{environment};
+  const RangeConfig range_config = make_range_config();
+  RangeHost host{segments, environment.coordinator, membership, maintenance, fence, range_config};
 
   RangeClient ranges{environment, membership, host, incarnation, fence, config.host_id};
   BucketCatalog catalog{runtime, environment.coordinator, ranges};
@@ -41,14 +44,21 @@ struct GatewayNode::Components {
   Semaphore read_ahead_bytes{config.read_ahead_bytes};
   Semaphore saved_page_bytes{kSavedPageBudgetBytes};
   ReadWindow read_window{runtime, reader};
-  GatewayService service{
-      {runtime, read_window, chunk_cache, read_ahead_bytes, saved_page_bytes}, membership, catalog, buckets, ranges};
+  ReadServices reads{runtime, read_window, chunk_cache, read_ahead_bytes, saved_page_bytes};
+  FollowerRegistry followers{environment, membership, reads};
+  GatewayService service{reads, membership, catalog, buckets, ranges, followers};
 
   UtilizationMeter utilization{};
   std::optional<Result<void>> join_result{};
   Condition joined{};
   RpcDispatcher dispatcher{environment.transport};
   TaskScope scope{};
+
+  RangeConfig make_range_config() {
+    RangeConfig result = config.range;
+    result.on_object_changed = [this](std::string_view key) { change_notifier.record_change(key); };
+    return result;
+  }
 
   pb::NodeReport make_report() {
     pb::NodeReport report;
@@ -72,6 +82,8 @@ struct GatewayNode::Components {
     host.register_handlers(dispatcher);
     fence.register_handlers(dispatcher);
     kept_objects.register_handlers(dispatcher);
+    change_notifier.register_handlers(dispatcher);
+    followers.register_handlers(dispatcher);
     dispatcher.register_handler(kLocateObject, [this](const pb::LocateObjectRequest& request) {
       return service.locate_object({request.bucket(), request.key()});
     });

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "gateway/bucket_manager.h"
-#include "gateway/chunk_reader.h"
+#include "gateway/follower_registry.h"
 
 namespace zonestore {
 
@@ -9,8 +9,8 @@ namespace zonestore {
 class GatewayService final : public ObjectService {
  public:
   GatewayService(ReadServices reads, ClusterView& view, BucketCatalog& catalog, BucketManager& buckets,
-                 RangeClient& ranges)
-      : reads_(reads), view_(view), catalog_(catalog), buckets_(buckets), ranges_(ranges) {}
+                 RangeClient& ranges, FollowerRegistry& followers)
+      : reads_(reads), view_(view), catalog_(catalog), buckets_(buckets), ranges_(ranges), followers_(followers) {}
 
   void mark_departing() { is_departing_ = true; }
 
@@ -35,6 +35,10 @@ class GatewayService final : public ObjectService {
   Task<Result<WriteResponse>> write_object(const ObjectName& name, WriteRequest& write, BodySource& body) override;
   Task<Result<pb::ObjectInfo>> head_object(ObjectName name) override;
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectName name, ByteRange range) override;
+  Task<Result<std::unique_ptr<ObjectFollower>>> follow_object(ObjectName name) override {
+    return followers_.follow_object(make_client(std::move(name.bucket), /*caller=*/nullptr, name.generation),
+                                    std::move(name.key));
+  }
   Task<Result<std::vector<uint64_t>>> list_object_parts(ObjectName name, uint64_t version) override;
   Task<Result<void>> delete_object(ObjectName name, pb::WriteConditions conditions) override;
   Task<Result<void>> set_tags(ObjectName name, pb::ObjectAttributes tags, pb::WriteConditions conditions) override;
@@ -72,6 +76,7 @@ class GatewayService final : public ObjectService {
   BucketCatalog& catalog_;
   BucketManager& buckets_;
   RangeClient& ranges_;
+  FollowerRegistry& followers_;
   bool is_departing_ = false;
 };
 

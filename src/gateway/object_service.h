@@ -49,6 +49,24 @@ class ObjectReader {
   bool is_paced_ = false;
 };
 
+// Observes one version while it grows, across changes of its owner. It holds no bytes between calls.
+class ObjectFollower {
+ public:
+  virtual ~ObjectFollower() = default;
+  // As of the follower's creation.
+  virtual const pb::ObjectInfo& get_object() const = 0;
+  // The latest committed state that this thread knows. Once it is closed, the size is final.
+  virtual uint64_t get_size() const = 0;
+  virtual bool is_closed() const = 0;
+  // Errors: kObjectChanged once it is known that the version was deleted or replaced.
+  virtual Result<void> check_version() const = 0;
+  // Resumes when that state changes, or after `timeout`. Errors: those of check_version().
+  virtual Task<Result<void>> wait_for_change(Duration timeout) = 0;
+  // Returns at most `max_bytes` verified bytes, and none if they are unavailable for now. Requires: `offset` is below
+  // get_size(). Errors: kObjectChanged, kCorruption.
+  virtual Task<Result<BufferChain>> read_bytes(uint64_t offset, uint64_t max_bytes) = 0;
+};
+
 struct ObjectName {
   std::string bucket;
   std::string key;                 // Not empty.
@@ -107,6 +125,8 @@ class ObjectService {
   virtual Task<Result<WriteResponse>> write_object(const ObjectName& name, WriteRequest& write, BodySource& body) = 0;
   virtual Task<Result<pb::ObjectInfo>> head_object(ObjectName name) = 0;
   virtual Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectName name, ByteRange range) = 0;
+  // Requires: Feature::kFollowing.
+  virtual Task<Result<std::unique_ptr<ObjectFollower>>> follow_object(ObjectName name) = 0;
   // Returns the sizes of the `part_count` parts that a multipart upload made the version from. Errors: kObjectChanged.
   virtual Task<Result<std::vector<uint64_t>>> list_object_parts(ObjectName name, uint64_t version) = 0;
   // Succeeds for a missing key.

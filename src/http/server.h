@@ -56,6 +56,8 @@ class HttpExchange : public HttpBodyReader {
   // returns; if it is then shorter than `content_length`, the connection closes and the client sees a failure.
   virtual void start_response(int status, HttpHeaders headers, std::optional<uint64_t> content_length) = 0;
   virtual ReadyOrTask<Result<void>> write_body(BufferChain bytes) = 0;
+  // See Stream.
+  virtual Task<size_t> wait_for_write_capacity(Duration /*timeout*/) { co_return SIZE_MAX; }
 };
 
 // A handler that returns without a response produces status 500. A client's disconnection does not cancel it.

@@ -57,6 +57,7 @@ class ServerExchange final : public HttpExchange {
   ReadyOrTask<Result<void>> send_response(int status, HttpHeaders headers, BufferChain body) override;
   void start_response(int status, HttpHeaders headers, std::optional<uint64_t> content_length) override;
   ReadyOrTask<Result<void>> write_body(BufferChain bytes) override;
+  Task<size_t> wait_for_write_capacity(Duration timeout) override { return stream_.wait_for_write_capacity(timeout); }
 
   // Responds with `message` as plain text.
   ReadyOrTask<Result<void>> send_error(int status, std::string_view message);

@@ -21,6 +21,7 @@ enum class Feature : uint8_t {
   kUnrecordedRevocations,
   kRehearsals,
   kCodedSegments,
+  kFollowing,
 };
 
 constexpr uint32_t get_required_version(Feature feature) {
@@ -31,6 +32,7 @@ constexpr uint32_t get_required_version(Feature feature) {
     case Feature::kUnrecordedRevocations:
     case Feature::kRehearsals:
     case Feature::kCodedSegments:
+    case Feature::kFollowing:
       return 2;
   }
 }

@@ -2,6 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <string_view>
 
 #include "index/object_index.h"
 #include "runtime/runtime.h"
@@ -29,6 +31,8 @@ struct RangeConfig {
   size_t min_segments_to_separate_ages = 200;
 
   IndexOptions index;
+  // Called with the index key of each object that a committed record changes. It must not call the range.
+  std::function<void(std::string_view)> on_object_changed;
 };
 
 }  // namespace zonestore

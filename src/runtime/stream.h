@@ -64,6 +64,9 @@ class Stream {
   // Writes what needs no wait, and returns its size. It leaves an error to the write_all() of the remainder.
   virtual size_t try_write(std::string_view /*bytes*/) { return 0; }
 
+  // Returns about how many bytes write_all() would write without a wait, or 0 if there is no room within `timeout`.
+  virtual Task<size_t> wait_for_write_capacity(Duration /*timeout*/) { co_return SIZE_MAX; }
+
   // Like write_all(), but the kernel may refer to the memory of `bytes`. The caller keeps a reference to it until the
   // peer has read the bytes or closed the connection. Requires: SIGPIPE is blocked or ignored.
   virtual Task<Result<void>> write_all_by_reference(BufferChain bytes, Duration stall_timeout) {

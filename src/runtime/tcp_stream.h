@@ -25,6 +25,7 @@ class TcpStream final : public Stream {
   Task<Result<void>> write_all_by_reference(BufferChain bytes, Duration stall_timeout) override {
     return write_bytes(std::move(bytes), stall_timeout, /*by_reference=*/true);
   }
+  Task<size_t> wait_for_write_capacity(Duration timeout) override;
   size_t try_write(std::string_view bytes) override;
   Task<> shutdown_write() override;
   std::string get_peer_address() const override;

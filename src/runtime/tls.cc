@@ -121,6 +121,10 @@ class TlsStream final : public Stream {
     co_return {};
   }
 
+  Task<size_t> wait_for_write_capacity(Duration timeout) override {
+    return transport_->wait_for_write_capacity(timeout);
+  }
+
   Task<> shutdown_write() override {
     SSL_shutdown(ssl_.get());
     if (co_await flush_output(kControlWriteTimeout)) co_await transport_->shutdown_write();

@@ -43,7 +43,7 @@ AdmissionTicket::AdmissionTicket(AdmissionController& controller)
 AdmissionTicket::~AdmissionTicket() {
   release_reservation();
   --controller_.active_request_count_;
-  if (is_bulk_read_) controller_.read_pacer_.remove_stream();
+  end_bulk_read();
   if (credential_hash_) --get_usage(controller_.request_counts_);
 }
 
@@ -117,6 +117,16 @@ Task<> AdmissionTicket::wait_for_read_turn(uint64_t offset) {
   if (offset < admitted_read_bytes_) co_return;
   const uint64_t previous_bytes = std::exchange(admitted_read_bytes_, offset + kBytesPerTurn);
   co_await controller_.read_pacer_.admit_bytes(get_credential_hash(), admitted_read_bytes_ - previous_bytes);
+}
+
+Task<> AdmissionTicket::admit_bulk_read(uint64_t byte_count) {
+  ReadPacer& pacer = controller_.read_pacer_;
+  if (!std::exchange(is_bulk_read_, true)) pacer.add_stream();
+  if (!pacer.try_admit_bytes(byte_count)) co_await pacer.admit_bytes(get_credential_hash(), byte_count);
+}
+
+void AdmissionTicket::end_bulk_read() {
+  if (std::exchange(is_bulk_read_, false)) controller_.read_pacer_.remove_stream();
 }
 
 void AdmissionTicket::start_response() { cluster_wait_ = controller_.runtime_.get_time() - client_wait_end_time_; }

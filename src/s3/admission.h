@@ -93,6 +93,9 @@ class AdmissionTicket : public ListHook {
   // reading ahead. If it fails, the caller must not read ahead, and must await wait_for_read_turn().
   bool try_admit_read_ahead(uint64_t offset, uint64_t body_size);
   Task<> wait_for_read_turn(uint64_t offset);
+  // For a body without a reservation: pays the ReadPacer, for which the request is a stream until end_bulk_read().
+  Task<> admit_bulk_read(uint64_t byte_count);
+  void end_bulk_read();
   // Ends the request's wait for the cluster.
   void start_response();
   // Call it after the response to a successful append.

@@ -230,6 +230,7 @@ def test_new_commands_and_headers_need_the_finalization(upgraded_cluster):
     condition = {"x-zonestore-if-generation-match": "0000000000000001"}
     commands = [("deleted", "list", "trips"), ("bucket", "set", "trips", "--keep-deleted=1h")]
     assert raw_client.send_request("DELETE", "/trips/trip", condition).status == 501
+    assert raw_client.send_request("GET", "/trips/trip", {"x-zonestore-follow": "true"}).status == 501
     assert "x-zonestore-generation" not in raw_client.send_request("HEAD", "/trips/trip").headers
     for command in commands:
         assert "zonestore upgrade finalize" in run_refused_command(BINARY, cluster, *command)

@@ -1,13 +1,8 @@
 """The status page in a browser, the cluster's metrics and the alert rules."""
 
-import os
 import re
-import shutil
 
-import pytest
 import requests
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from support.fault_scenario import CLUSTER_SHAPE, LOAD_ARGUMENTS
 from support.faults import crash_nodes, kill_nodes
 from support.fleet_load import run_fleet_load
@@ -15,23 +10,6 @@ from support.operations import SMALL_SHAPE
 from support.process import BINARY, REPOSITORY_ROOT, run_command, run_daemon, wait_until
 
 RULES_PATH = REPOSITORY_ROOT / "packaging/prometheus/alerts.yml"
-CHROMIUM_FLAGS = [
-    *("--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking"),
-    *("--disable-component-update", "--disable-sync", "--disable-dev-shm-usage", "--no-proxy-server"),
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-]
-
-
-@pytest.fixture
-def browser():
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    for flag in CHROMIUM_FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
-        options.add_argument(flag)
-    driver_path = shutil.which("chromedriver")
-    assert driver_path, "chromedriver is not on PATH"
-    with webdriver.Chrome(options=options, service=Service(driver_path)) as driver:
-        yield driver
 
 
 def open_status_page(browser, cluster):

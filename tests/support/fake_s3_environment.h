@@ -46,6 +46,7 @@ class EmptyObjectService : public ObjectService {
   }
   Task<Result<pb::ObjectInfo>> head_object(ObjectName) override { return NoSuchBucket(); }
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectName, ByteRange) override { return NoSuchBucket(); }
+  Task<Result<std::unique_ptr<ObjectFollower>>> follow_object(ObjectName) override { return NoSuchBucket(); }
   Task<Result<std::vector<uint64_t>>> list_object_parts(ObjectName, uint64_t) override { return NoSuchBucket(); }
   Task<Result<void>> delete_object(ObjectName, pb::WriteConditions) override { return NoSuchBucket(); }
   Task<Result<void>> set_tags(ObjectName, pb::ObjectAttributes, pb::WriteConditions) override { return NoSuchBucket(); }

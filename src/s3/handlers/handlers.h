@@ -1,5 +1,6 @@
 #pragma once
 
+#include "s3/handlers/conditions.h"
 #include "s3/s3_request.h"
 #include "s3/xml.h"
 
@@ -49,6 +50,16 @@ Task<Result<void>> list_object_versions(S3Request& request);
 Task<Result<void>> list_multipart_uploads(S3Request& request);
 
 // object_read.cc
+// Returns the headers of GET and HEAD that do not depend on the range. With `earlier_etag`, they describe the object at
+// the size of that ETag.
+Result<HttpHeaders> make_content_headers(S3Request& request, const pb::ObjectInfo& object,
+                                         std::optional<std::string_view> earlier_etag = std::nullopt);
+ReadConditions parse_read_conditions(const S3Request& request);
+// Returns InvalidRange, and adds the object's size and whether it is closed to the response.
+std::unexpected<Error> make_range_error(S3Request& request, const pb::ObjectInfo& object);
+// Errors: InvalidArgument; kNotImplemented before an upgrade's finalization.
+Result<bool> is_follow_request(const S3Request& request);
+Task<Result<void>> follow_object(S3Request& request);
 Task<Result<void>> get_object(S3Request& request);  // And HeadObject.
 Task<Result<void>> get_object_attributes(S3Request& request);
 

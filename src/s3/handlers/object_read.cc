@@ -70,13 +70,6 @@ HttpHeaders make_object_headers(const S3Request& request, const pb::ObjectInfo& 
   return headers;
 }
 
-ReadConditions parse_read_conditions(const S3Request& request) {
-  return {.if_match = request.find_header("if-match"),
-          .if_none_match = request.find_header("if-none-match"),
-          .if_modified_since = request.find_header("if-modified-since"),
-          .if_unmodified_since = request.find_header("if-unmodified-since")};
-}
-
 struct ResponseHead {
   int status = 200;
   HttpHeaders headers;
@@ -96,17 +89,10 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
   }
   ZS_ASSIGN(const bool is_modified,
             evaluate_read_conditions(conditions, request.name, object, request.objects.get_cluster_version()));
-  ZS_ASSIGN(const pb::ObjectAttributes& attributes, decode_valid_attributes(object));
-  ResponseHead head{.headers = make_object_headers(request, object, selection.earlier_size.has_value()),
-                    .content_length = object.size()};
-  const std::string etag = selection.earlier_size ? std::string(unquote_etag(conditions.if_match.value_or("")))
-                                                  : format_client_etag(request.name.bucket, request.name.key, object);
-  head.headers.add_header("ETag", quote_etag(etag)).add_header("Accept-Ranges", "bytes");
-  if (!object.is_appended()) {
-    head.headers.add_header(kVersionEtagHeader,
-                            quote_etag(format_version_etag(request.name.bucket, request.name.key, object)));
-  }
-  add_attribute_headers(request, attributes, head.headers);
+  ZS_ASSIGN(HttpHeaders headers,
+            make_content_headers(request, object, selection.earlier_size ? conditions.if_match : std::nullopt));
+  ResponseHead head{.headers = std::move(headers), .content_length = object.size()};
+  head.headers.add_header("Accept-Ranges", "bytes");
   if (!is_modified) return ResponseHead{.status = 304, .headers = std::move(head.headers)};
 
   if (selection.range && selection.version != 0 && selection.range->start_offset == selection.range->end_offset) {
@@ -114,13 +100,7 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
     head.content_length = 0;
   } else if (selection.range) {
     const std::optional<ByteRange> range = resolve_range(*selection.range, object.size());
-    if (!range) {
-      request.common_headers.add_header("Content-Range", fmt::format("bytes */{}", object.size()));
-      // The AWS CRT starts every download with a range, and recognizes an empty object by ActualObjectSize.
-      request.error_elements = {{"RangeRequested", std::string(request.find_header("range").value_or(""))},
-                                {"ActualObjectSize", std::to_string(object.size())}};
-      return make_error(S3Error::kInvalidRange, "the range is outside the object's {} bytes", object.size());
-    }
+    if (!range) return make_range_error(request, object);
     head.status = 206;
     head.content_length = range->end_offset - range->start_offset;
     head.headers.add_header("Content-Range", fmt::format("bytes {}-{}/{}", range->start_offset, range->end_offset - 1,
@@ -131,8 +111,12 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
   }
   if (!equals_ignoring_case(request.find_header("x-amz-checksum-mode").value_or(""), "ENABLED")) return head;
   // SDKs compare the checksum with the bytes that they receive, even those of a partial response.
-  const pb::Checksum part_checksum = get_part_checksum(object, attributes, selection.part_index);
-  if (selection.version != 0 && !part_checksum.value().empty()) {
+  pb::Checksum part_checksum;
+  if (selection.version != 0) {
+    ZS_ASSIGN(const pb::ObjectAttributes& attributes, decode_object_attributes(object));
+    part_checksum = get_part_checksum(object, attributes, selection.part_index);
+  }
+  if (!part_checksum.value().empty()) {
     add_checksum_header(part_checksum, head.headers);
     head.headers.add_header("x-amz-checksum-type", get_checksum_type(object.checksum()));
   } else if (head.content_length == object.size()) {
@@ -240,7 +224,40 @@ Task<Result<void>> add_object_parts(S3Request& request, const pb::ObjectInfo& ob
 
 }  // namespace
 
+ReadConditions parse_read_conditions(const S3Request& request) {
+  return {.if_match = request.find_header("if-match"),
+          .if_none_match = request.find_header("if-none-match"),
+          .if_modified_since = request.find_header("if-modified-since"),
+          .if_unmodified_since = request.find_header("if-unmodified-since")};
+}
+
+Result<HttpHeaders> make_content_headers(S3Request& request, const pb::ObjectInfo& object,
+                                         std::optional<std::string_view> earlier_etag) {
+  ZS_ASSIGN(const pb::ObjectAttributes& attributes, decode_valid_attributes(object));
+  HttpHeaders headers = make_object_headers(request, object, earlier_etag.has_value());
+  const std::string etag = earlier_etag ? std::string(unquote_etag(*earlier_etag))
+                                        : format_client_etag(request.name.bucket, request.name.key, object);
+  headers.add_header("ETag", quote_etag(etag));
+  if (!object.is_appended()) {
+    headers.add_header(kVersionEtagHeader,
+                       quote_etag(format_version_etag(request.name.bucket, request.name.key, object)));
+  }
+  add_attribute_headers(request, attributes, headers);
+  return headers;
+}
+
+std::unexpected<Error> make_range_error(S3Request& request, const pb::ObjectInfo& object) {
+  if (object.is_final()) request.common_headers.add_header(kFinalHeader, "true");
+  request.common_headers.add_header("Content-Range", fmt::format("bytes */{}", object.size()));
+  // The AWS CRT starts every download with a range, and recognizes an empty object by ActualObjectSize.
+  request.error_elements = {{"RangeRequested", std::string(request.find_header("range").value_or(""))},
+                            {"ActualObjectSize", std::to_string(object.size())}};
+  return make_error(S3Error::kInvalidRange, "the range is outside the object's {} bytes", object.size());
+}
+
 Task<Result<void>> get_object(S3Request& request) {
+  ZS_CO_ASSIGN(const bool follows, is_follow_request(request));
+  if (follows) co_return co_await follow_object(request);
   for (int attempt = 1;; ++attempt) {
     Result<Selection> selection = Selection{.range = request.find_header("range").and_then(parse_range)};
     if (request.find_parameter("partNumber")) selection = co_await select_part(request);
