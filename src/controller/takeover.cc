@@ -43,6 +43,8 @@ std::vector<std::string> LinkSampler::sample_addresses(ClusterState& state, cons
   bool has_gateway = false;
   for (auto& [id, member] : state.members) {
     if (member.has_failed_call && is_healthy(links.get_report(member.address))) member.has_failed_call = false;
+    // Its links fail anyway. If it shares this controller's host, the link to it would count against every standby.
+    if (member.is_excluded && member.liveness == Liveness::kUp) continue;
     if (member.has_failed_call || member.liveness != Liveness::kUp || state.is_overdue(member)) {
       suspects.try_emplace(id.node_id, &member);
     } else if (member.role == pb::NODE_ROLE_GATEWAY

@@ -1,3 +1,4 @@
+#include "cluster/node_id.h"
 #include "simulation/tests/high_fill_fixture.h"
 
 namespace zonestore::simulation {
@@ -103,6 +104,24 @@ TEST_F(LinkFailureTest, TargetThatLosesLargeMessagesIsExcluded) {
   set_defects(target, {Role::kGateway, Role::kTarget}, kBlackHole);
   expect_exclusion({&target});
   EXPECT_EQ(get_status().failover_count(), 0);
+}
+
+// The gateway and the target on the controller's host have the lowest ids, so the controller samples them first.
+TEST_F(LinkFailureTest, ControllerThatReachesOnlyItsOwnHostIsReplaced) {
+  const std::string name = get_status().controller_name();
+  const auto get_name = [](const Node* node) { return node->process.get_name(); };
+  const auto get_id = [&](const Node* node) { return compute_node_id(get_name(node)); };
+  const std::array host{*std::ranges::find(cluster.get_nodes(Role::kController), name, get_name),
+                        std::ranges::min(cluster.get_nodes(Role::kGateway), {}, get_id),
+                        std::ranges::min(cluster.get_nodes(Role::kTarget), {}, get_id)};
+  // Assignments pass, because their failure would reveal the fault.
+  for (const Node* node : host)
+    set_defects(*node, {Role::kController, Role::kGateway, Role::kTarget}, {.max_message_bytes = 9000});
+  for (const Node* first : host) {
+    for (const Node* second : host) cluster.get_network().set_link_defects(first->process, second->process, {});
+  }
+  run_task(overwrite_objects(8s, kPutInterval));
+  EXPECT_NE(get_status().controller_name(), name);
 }
 
 TEST_F(LinkFailureTest, LowLossOnEveryLinkExcludesNobody) {
