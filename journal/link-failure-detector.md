@@ -66,29 +66,34 @@ The next table has the longest wait of each run, in seconds, while every link of
 | A probe also fails at 180 ms above the fastest one | 7.2*, 4.6* | | 2.5 | | |
 | Three failures in a series, instead of among eight | 5.6*, 4.8*, 6.1* | 14.0 | 2.7 | 1.9 | 1.9 |
 | A link counts as failing for two probes, not one | 3.8, 4.3, 4.3, 3.6, 8.6 | 6.4, 12.6, 2.5 | | | |
-| Any loss to three failure domains supports one failed link (final) | 4.8, 3.7 | 3.0, 5.8, 2.3 | 2.4 | 2.7 | 2.3 |
+| Any loss to three failure domains supports one failed link | 4.8, 3.7 | 3.0, 5.8, 2.3 | 2.4 | 2.7 | 2.3 |
+| The background loss remembers 3 s (final) | 4.2, 2.3 | 2.4, 2.4 | 3.3 | 2.6 | |
 
 Heavy loss was never the difficulty. The range from 5 to 10% was: a 16 KiB write needs several connections in turn, so the owner's throughput collapses while seven of eight probes succeed.
 The fourth row stayed blind for a reason that only a trace showed. A retransmission releases the late probe and the next one together, so "the latest probe failed" was true for
 microseconds, and neither a heartbeat nor a poll ever saw it.
 
-Other runs of the final version, one each:
+Other runs of the last version but one, one each:
 
 | Loss | Result | Longest wait |
 | --- | --- | --- |
 | 5% on one gateway, except to the controller | Excluded after 3.7 s | 4.2 s |
 | 2% on one gateway | Excluded after 2.6 s. It was not in three runs of earlier versions | 0.6 s |
-| 20% that moves between two gateways every 12 s | Each is excluded within about 2 s. Up to two healthy targets are excluded briefly, while both gateways' results show loss | 3.3 s |
+| 20% that moves between two gateways every 12 s | Each is excluded within about 2 s. Up to two healthy targets (four in the final version) are excluded briefly, while both gateways' results show loss | 3.3 s |
 | 10% on a target | Excluded after 1.7 s | 0.3 s |
 | 20% on the active controller of three | One takeover | 0.3 s |
 | 2% on all links of all three gateways | Nobody is excluded | 0.8 s |
 | 5% on all of them | Ten exclusions of gateways and targets, and five failovers | 8.5 s |
 
+**Loss on the whole network** was the price of that sensitivity. A faulty node must have twice the loss of the best one, but the lowest of a few means over eight probes is often 0, and
+one lost SYN silences a new probe connection for 1 s. An independent tester (a model) measured 7.8 s at 3% loss on all links, against 3.0 s with 0.3.0, and up to 13 s at 5%, against 8.8 s.
+In the background loss, a link with any failed probe in the last 3 s now counts as 25%. Three runs at 3% then had 0, 1 and 1 exclusions and waits of 1.3, 2.4 and 3.0 s, and one at 5% had two exclusions and 7.2 s.
+
 ## What remains
 
-- **Loss on the whole network** of about 5% causes needless exclusions. The rule that a faulty node must have twice the loss of the best one stops most, but the best of a few means over
-  eight probes is often 0. The less sensitive versions had 0 to 1 exclusions there, with waits of 5.6 and 8.7 s. A mean over a longer time would separate the cases, and was not built.
-- At 5 to 7% a gateway is often included again once, because its first exclusion has no hold.
+- Loss on the whole network still excludes a node briefly at times, mostly at the start of a cross-check, which has no memory yet.
+- When heavy loss moves from one of two gateways to the other, healthy targets are excluded for a few seconds.
+- At 5 to 7% a gateway is often included again once or twice, because its first exclusion has no hold.
 - A link that is slow but delivers each probe in time is not detected, nor is one whose round trip exceeds 300 ms usable. `stall_timeout` and the starvation detector cover the first case.
 - A target that the controller does not hear stays up with its last report. In a new term it has none, so the status calls it down, while the gateways keep using it.
 

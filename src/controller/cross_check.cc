@@ -21,6 +21,7 @@ constexpr Duration kReportLifetime = 1s;  // Also the timeout of a poll.
 // ends have results.
 constexpr Duration kConfirmationTime = 500ms;
 constexpr Duration kMinTestDuration = 1200ms;
+constexpr Duration kLossMemory = 3s;
 constexpr Duration kTurnDuration = 3s;
 constexpr Duration kTurnMemory = 10s;
 
@@ -95,7 +96,7 @@ void CrossCheck::select_witnesses(const std::map<uint32_t, Suspect>& suspects) {
   std::set<std::string_view> domains;
   const auto try_add_witness = [&](const Member& member) {
     if (member.is_excluded || !state_.is_responsive(member)) return false;
-    if (member.role == pb::NODE_ROLE_GATEWAY) return gateway_count < kGatewayWitnessCount && ++gateway_count > 0;
+    if (member.role == pb::NODE_ROLE_GATEWAY) return gateway_count++ < kGatewayWitnessCount;
     return domains.size() < kTargetWitnessCount &&
            domains.insert(state_.nodes.at(member.id.node_id).failure_domain).second;
   };
@@ -103,7 +104,7 @@ void CrossCheck::select_witnesses(const std::map<uint32_t, Suspect>& suspects) {
     participant.is_witness = participant.is_witness && try_add_witness(state_.members.at(participant.id));
   for (const bool accepts_suspect : {false, true}) {
     for (const auto& [id, member] : state_.members) {
-      if (gateway_count == kGatewayWitnessCount && domains.size() == kTargetWitnessCount) return;
+      if (gateway_count >= kGatewayWitnessCount && domains.size() == kTargetWitnessCount) return;
       const Participant* participant = find_value(participants_, id.node_id);
       const Suspect* suspect = find_value(suspects, id.node_id);
       if ((participant != nullptr && participant->is_witness) ||
@@ -214,7 +215,8 @@ void CrossCheck::record_report(uint32_t node_id, uint32_t peer_id, const pb::Lin
     if (member == nullptr || (report.address() == node->address && member->address != node->address)) return;
   }
   Link& link = links_[{node_id, peer_id}];
-  if (!report.is_failed()) link = {};
+  if (!report.is_failed()) link = {.loss_time = link.loss_time};
+  if (report.failure_count() > 0) link.loss_time = state_.uptime;
   link.report = report;
   link.report_time = state_.uptime;
   if (!is_failing(report)) return;
@@ -237,6 +239,7 @@ std::vector<GraphLink> CrossCheck::list_links() const {
     GraphLink& edge = merged.try_emplace({first_id, second_id}, first_id, second_id).first->second;
     edge.loss = std::max(edge.loss, static_cast<double>(link.report.failure_count()) / link.report.probe_count());
     edge.is_failed |= link.is_confirmed;
+    edge.had_loss |= link.loss_time && state_.uptime - *link.loss_time < kLossMemory;
   }
   std::vector<GraphLink> links;
   std::ranges::copy(merged | std::views::values, std::back_inserter(links));

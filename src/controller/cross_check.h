@@ -54,6 +54,7 @@ class CrossCheck {
     pb::LinkReport report;
     Duration report_time{};
     std::optional<Duration> failure_time;  // Of the first report since which it has been failed.
+    std::optional<Duration> loss_time;     // Of the last report with any failed probe.
     bool is_confirmed = false;
   };
   struct SilentNode {

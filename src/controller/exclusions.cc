@@ -15,7 +15,7 @@ constexpr double kMinSignificantLoss = 0.25;
 constexpr double kPreviousExclusionBonus = 0.08;
 // A faulty node exceeds twice the background loss by this much: in the mean of its links, or on one failed link.
 constexpr double kMinMeanExcess = 0.1;
-constexpr double kMinLinkExcess = 0.5;
+constexpr double kMinLinkExcess = 0.7;
 
 enum class Fault : uint8_t { kNone, kMissedTarget, kDisconnectedGateway, kUnreachableTarget };
 
@@ -35,7 +35,8 @@ double compute_background_loss(const LinkGraph& graph, bool is_target, const std
         disregarded_ids.contains(link.first_id) || disregarded_ids.contains(link.second_id))
       continue;
     auto& [total, count] = totals_and_counts[is_first_target == is_target ? link.first_id : link.second_id];
-    total += link.loss;
+    // The lowest of several means over eight probes would often be 0, although every link is lossy.
+    total += std::max(link.loss, link.had_loss ? kMinSignificantLoss : 0);
     ++count;
   }
   double lowest = totals_and_counts.empty() ? 0 : 1;

@@ -25,6 +25,7 @@ struct GraphLink {
   uint32_t second_id = 0;
   double loss = 0;         // The share of recent probes that failed.
   bool is_failed = false;  // For long enough to exclude a node.
+  bool had_loss = false;   // Within the last few seconds.
 };
 
 struct LinkGraph {

@@ -158,6 +158,14 @@ TEST(ExclusionsTest, LossOnEveryLinkExcludesOnlyANodeThatIsFarWorse) {
   EXPECT_THAT(select_exclusions(graph).faulty_ids, ElementsAre(0));
 }
 
+TEST(ExclusionsTest, StallOfOneLinkExcludesNobodyIfEveryLinkHadLoss) {
+  LinkGraph graph = make_graph(3, 3);
+  fail_links(graph, 0, {1});
+  EXPECT_EQ(select_exclusions(graph).excluded_ids.size(), 1);
+  for (GraphLink& link : graph.links) link.had_loss = true;
+  EXPECT_THAT(select_exclusions(graph).faulty_ids, IsEmpty());
+}
+
 TEST(ExclusionsTest, HeldGatewayReturnsIfTheOtherOneIsFaulty) {
   LinkGraph graph = make_graph(2, 3);
   graph.nodes[0] = {.was_excluded = true, .is_held = true};
