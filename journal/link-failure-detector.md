@@ -89,6 +89,14 @@ Other runs of the last version but one, one each:
 one lost SYN silences a new probe connection for 1 s. An independent tester (a model) measured 7.8 s at 3% loss on all links, against 3.0 s with 0.3.0, and up to 13 s at 5%, against 8.8 s.
 In the background loss, a link with any failed probe in the last 3 s now counts as 25%. Three runs at 3% then had 0, 1 and 1 exclusions and waits of 1.3, 2.4 and 3.0 s, and one at 5% had two exclusions and 7.2 s.
 
+## Other measurements
+
+- **Saturation.** Four gateways, eight targets with memory drives, three controllers and the generator shared four cores for 30 minutes, at 86% full with 256 requests in flight. They took 3,354 appends/s,
+  and the longest wait was 0.8 s. No node was excluded or down, and there was no failover or takeover. That build lacked only the memory of the background loss, and the independent tester's three fixes.
+- **A stalling controller** (1.85 s of every 1.9 s) and a paused owner: 2.4, 2.4 and 2.7 s, against 11.5 s.
+- **Simulator.** Seeds 1 to 3,000 pass, with MTU black holes and packet loss among the faults.
+- **Size.** The goal of less code was missed: `controller/` and `cluster/` grew by about 210 lines. The relay, the readiness without a controller and the starvation detector were not in the estimate of 700.
+
 ## What remains
 
 - Loss on the whole network still excludes a node briefly at times, mostly at the start of a cross-check, which has no memory yet.

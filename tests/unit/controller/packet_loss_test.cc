@@ -81,6 +81,28 @@ TEST_P(PacketLossTest, BriefFailuresOfOneGatewayExcludeNoPeer) {
   EXPECT_FALSE(fail_probes("gateway-0:0"));
 }
 
+// TCP's backoff stalls the connection to the peer for up to 2 s after the repair. Here the parameter selects the
+// faulty gateway.
+TEST_P(PacketLossTest, RepairedGatewayBlamesNoPeer) {
+  const std::string faulty = GetParam() ? "gateway-0:0" : "gateway-1:0";
+  const std::string healthy = GetParam() ? "gateway-1" : "gateway-0";
+  const auto drop_requests = [&](const std::string& peer_prefix, Duration duration) {
+    network_.drops_large_requests = [=](const std::string& source, const std::string& destination) {
+      return (source == faulty && destination.starts_with(peer_prefix)) ||
+             (destination == faulty && source.starts_with(peer_prefix));
+    };
+    return wait_until([&] { return get_node_state(healthy) != "up"; }, duration);
+  };
+  for (Duration duration = 200ms; duration < 4s; duration += 200ms) {
+    for (const std::string& address : {healthy + ":0", std::string("target-0")})
+      gateways_[faulty]->get_membership().report_unresponsive_peer(address);
+    ASSERT_FALSE(drop_requests("", duration)) << "duration_ms=" << duration / 1ms;
+    ASSERT_FALSE(drop_requests(healthy, std::min<Duration>(duration, 2s))) << "duration_ms=" << duration / 1ms;
+    ASSERT_FALSE(drop_requests("nobody", 3s)) << "duration_ms=" << duration / 1ms;
+    runtime_.run_for(40s);
+  }
+}
+
 TEST_P(PacketLossTest, LateHeartbeatsAloneExcludeNobody) {
   delay_heartbeats("gateway-1:0");
   if (!GetParam()) delay_heartbeats("gateway-0:0");
