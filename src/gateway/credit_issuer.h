@@ -13,6 +13,11 @@ inline constexpr uint64_t kMaxWindowBytes = uint64_t{24} << 20;
 // Returns the credit that a request occupies.
 constexpr uint64_t get_request_cost(uint64_t payload_bytes) { return std::max(payload_bytes, uint64_t{16} << 10); }
 
+// Returns how long a request waits behind others before it may be refused, given the time since its first attempt.
+// Refusing at once would let clients that retry without a delay use up the CPU. Each retry transfers its body again, so
+// the limit grows with `age`.
+constexpr Duration get_queue_delay_limit(Duration age) { return std::min<Duration>(200ms + (age / 4), 1s); }
+
 // Decides how many bytes each sender may have in flight to this owner, so that a backlog waits at the senders. There it
 // costs the owner nothing, delays neither GC nor heartbeats, and can be refused with a known outcome.
 //
@@ -25,6 +30,7 @@ class CreditIssuer {
   void record_response(TimePoint now, uint64_t cost, Duration latency);
   // `sender_id` is random.
   uint64_t issue_credit(TimePoint now, uint64_t sender_id);
+  uint64_t get_window_bytes() const { return window_bytes_; }
   bool is_congested(TimePoint now) const { return now < congestion_end_time_; }
 
   // A sender may use a credit for this long.

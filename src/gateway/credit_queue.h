@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include "gateway/credit_issuer.h"
 #include "runtime/fair_queue.h"
 
@@ -14,14 +12,14 @@ class CreditQueue {
   // A request that waits or is in flight. Destruction returns its credit.
   class Ticket : public FairQueue::Entry {
    public:
-    // `get_arrival_time` is called only if the request has to wait.
-    Ticket(CreditQueue& queue, uint64_t credential_hash, uint64_t cost, absl::FunctionRef<TimePoint()> get_arrival_time)
+    // With `waits_at_owner`, the request counts as in flight even if it exceeds the credit. See WriteQueue.
+    Ticket(CreditQueue& queue, uint64_t credential_hash, uint64_t cost, TimePoint now, bool waits_at_owner)
         : queue_(queue) {
       byte_count = cost;
-      if (queue.waiting_.find_next() == nullptr && queue.has_credit_for(cost)) {
+      if (waits_at_owner || (queue.waiting_.find_next() == nullptr && queue.has_credit_for(cost))) {
         queue.bytes_in_flight_ += cost;
       } else {
-        queue.waiting_.push_entry(credential_hash, get_arrival_time(), *this);
+        queue.waiting_.push_entry(credential_hash, now, *this);
       }
     }
     Ticket(const Ticket&) = delete;
@@ -48,9 +46,9 @@ class CreditQueue {
     if (now >= expiry_time_) credit_bytes_ = std::min(credit_bytes_, kMaxWindowBytes / thread_count);
   }
 
- private:
   bool has_credit_for(uint64_t cost) const { return bytes_in_flight_ == 0 || bytes_in_flight_ + cost <= credit_bytes_; }
 
+ private:
   void admit_waiting_requests() {
     while (const FairQueue::Entry* next = waiting_.find_next()) {
       if (!has_credit_for(next->byte_count)) return;

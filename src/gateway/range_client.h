@@ -1,12 +1,14 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <set>
 #include <unordered_map>
 
 #include "gateway/clock_check.h"
 #include "gateway/credit_queue.h"
+#include "gateway/grant_client.h"
 #include "gateway/mutation_fence.h"
-#include "maintenance/arrival_times.h"
 
 namespace zonestore {
 
@@ -14,10 +16,9 @@ class RangeHost;
 
 // How long a request waits for its range to have an owner, or for its data to be readable.
 inline constexpr Duration kRequestHoldTimeout = 4s;
-// A larger body is refused for overload only before it is read. See RangeClient::admit_body().
-inline constexpr uint64_t kMaxUnadmittedBodySize = uint64_t{256} << 10;
 
 // Sends requests to the owner of their key, on this thread or any other, within the credits of that owner.
+// A write beyond them waits for a grant from the owner's WriteQueue, and any other request waits here.
 class RangeClient {
  public:
   RangeClient(NodeEnvironment environment, ClusterView& view, RangeHost& host, Incarnation& incarnation,
@@ -51,8 +52,7 @@ class RangeClient {
 
   struct Lane {
     CreditQueue queue;
-    uint64_t served_count = 0;
-    uint64_t unavailable_count = 0;
+    OwnerProgress progress;  // Of this thread's requests.
   };
 
   struct Owner {
@@ -61,6 +61,7 @@ class RangeClient {
     // Requests without a payload have their own credits, because writes may wait for free zones.
     Lane payloads;
     Lane metadata;
+    std::optional<GrantClient> grants;  // Created on first use.
   };
 
   struct Attempt {
@@ -68,6 +69,7 @@ class RangeClient {
     const Caller* caller = nullptr;
     Owner& owner;
     Lane& lane;
+    bool needs_grant = false;
     CreditQueue::Ticket ticket;
     MutationFence::PendingMutation pending{};
     RequestStamp stamp{};
@@ -75,14 +77,18 @@ class RangeClient {
     bool has_moved = false;
   };
 
-  Attempt start_attempt(std::string_view key, uint64_t payload_bytes, const Caller* caller);
+  Attempt start_attempt(std::string_view key, uint64_t payload_bytes, const Caller* caller, bool has_origin,
+                        bool was_queued);
+  // Waits for a grant or for credit.
   // Errors: kOverloaded, only if `may_refuse`; kUnavailable if the key's owner changes or `deadline` passes.
-  Task<Result<void>> wait_for_credit(Attempt& attempt, TimePoint deadline, absl::FunctionRef<bool()> may_refuse);
+  Task<Result<void>> wait_for_turn(Attempt& attempt, uint64_t write_id, TimePoint deadline,
+                                   absl::FunctionRef<bool()> may_refuse);
   Result<void> stamp_request(Attempt& attempt, const RangeCall& call);
   void forward_call(const Attempt& attempt, const RangeCall& call, bool has_origin, RpcCall& rpc) const;
   // Returns whether the reply may still come.
   bool report_late_reply(Attempt& attempt);
-  void record_reply(Attempt& attempt, const RangeCall& call, const Reply& reply);
+  void record_reply(Attempt& attempt, const Reply& reply);
+  void report_missing_reply(const Owner& owner);
   void record_wait(const std::string& owner_address, TimePoint start_time);
 
   const std::string& find_owner_address(std::string_view key) const;
@@ -100,8 +106,7 @@ class RangeClient {
   std::set<std::string> backlogged_addresses_;
   std::set<std::string> late_owner_addresses_;
   uint32_t active_request_count_ = 0;
-  TimePoint held_response_time_;  // Of the last request that had to wait for an owner.
-  ArrivalTimes arrival_times_;    // A refused write that its client repeats keeps its position, so none starves.
+  TimePoint held_response_time_;                   // Of the last request that had to wait for an owner.
   std::unordered_map<std::string, Owner> owners_;  // By address.
 };
 

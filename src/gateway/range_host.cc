@@ -32,7 +32,8 @@ RangeHost::RangeHost(SegmentServices& segments, Coordinator& coordinator, Member
       membership_(membership),
       maintenance_(maintenance),
       fence_(fence),
-      config_(config) {
+      config_(config),
+      write_queue_(segments.runtime, payload_credits_, maintenance.get_arrival_times()) {
   scope_.spawn(stop_superseded_ranges());
 }
 
@@ -44,6 +45,8 @@ void RangeHost::register_handlers(RpcDispatcher& dispatcher) {
                                                   std::move(responder));
                                 });
   }
+  dispatcher.register_handler(
+      kPollGrants, [this](pb::PollGrantsRequest request) { return write_queue_.poll_grants(std::move(request)); });
   dispatcher.register_handler(kOpenRange, [this](pb::OpenRangeRequest request) -> Task<Result<pb::OpenRangeResponse>> {
     ZS_CO_TRY(open_range(request));
     co_return {};
@@ -79,7 +82,7 @@ void RangeHost::receive_request(RpcMessage message, bool has_origin, RpcResponde
   HostedRequest& hosted = request->hosted.emplace(fence_, received.stamp, received.sender_address, *call);
   hosted.operation.set_callback(Callback::bind_method<&ForwardedRequest::send_reply>(*request));
   forwarded_requests_.push_back(*request.release());
-  start_request(hosted);
+  start_request(hosted, has_origin);
 }
 
 void RangeHost::ForwardedRequest::send_reply() {
@@ -94,9 +97,34 @@ void RangeHost::ForwardedRequest::send_reply() {
   responder.send_reply(encode_forwarded_response(host.finish_request(*hosted), call, has_origin));
 }
 
-void RangeHost::start_request(HostedRequest& request) {
+void RangeHost::start_request(HostedRequest& request, bool has_origin) {
   request.send_time =
       segments_.runtime.get_time() - std::max(fence_.compute_age(request.guard.get_stamp()).value_or(0s), Duration());
+  const RangeCall& call = request.operation.get_call();
+  if (has_origin && call.get_payload_size() > 0) {
+    const auto write = make_write_ticket(get_write_id(call), call.origin.credential_hash, call.get_payload_size());
+    if (!request.queue_entry.emplace(write_queue_, write, /*has_payload=*/true).has_turn()) {
+      request.operation.start_task(start_after_turn(request));
+      return;
+    }
+  }
+  start_in_range(request);
+}
+
+Task<> RangeHost::start_after_turn(HostedRequest& request) {
+  const TimePoint start_time = segments_.runtime.get_time();
+  ZS_CHECK(request.queue_entry.has_value());
+  if (Result<void> turn = co_await request.queue_entry->wait_for_turn(); !turn) {
+    request.queue_entry.reset();
+    request.operation.finish(std::move(turn));
+    co_return;
+  }
+  // The window depends on the latency of the writes within it, not on the backlog before it.
+  request.send_time += segments_.runtime.get_time() - start_time;
+  start_in_range(request);
+}
+
+void RangeHost::start_in_range(HostedRequest& request) {
   request.range = find_range_of_key(request.operation.get_call().get_key());
   if (!request.range) {
     request.operation.finish(make_error(ErrorCode::kNotOwner, "it is being assigned to a gateway"));
@@ -118,7 +146,10 @@ Task<> RangeHost::start_after_recovery(HostedRequest& request) {
 }
 
 Result<ResponseStamp> RangeHost::finish_request(HostedRequest& request) {
-  ZS_TRY(std::move(request.operation.get_status()));
+  Result<void>& status = request.operation.get_status();
+  if (request.queue_entry)
+    write_queue_.record_outcome(*request.queue_entry, status, request.operation.get_space_wait());
+  ZS_TRY(std::move(status));
   const ClockReading now = fence_.read_clock();
   const size_t payload_size = request.operation.get_call().get_payload_size();
   CreditIssuer& credits = payload_size == 0 ? metadata_credits_ : payload_credits_;

@@ -27,10 +27,11 @@ class MaintenanceServices final : public WriteAdmission {
   void fill_report(pb::NodeReport& report) const;
   void apply_directives(const pb::Directives& directives);
 
-  ReadyOrTask<Result<Semaphore::Permit>> admit_write(std::string_view key, WriteSize size, bool is_staged,
+  ReadyOrTask<Result<Semaphore::Permit>> admit_write(uint64_t write_id, WriteSize size, bool is_staged,
                                                      ReservedSpace& space) override {
-    return throttle_.admit_write({key, size, is_staged, space, ranges_.size()});
+    return throttle_.admit_write({write_id, size, is_staged, space, ranges_.size()});
   }
+  ArrivalTimes& get_arrival_times() { return throttle_.get_arrival_times(); }
   KeepPolicy get_default_keep_policy() override { return {config_.lifecycle.day_length, &kept_trips_}; }
   Result<void> admit_ranges(uint32_t added_count) { return space_.admit_ranges(added_count); }
   LifecycleRuleCache& get_lifecycle_rules() { return lifecycle_rules_; }

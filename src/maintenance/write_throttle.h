@@ -14,7 +14,7 @@ namespace zonestore {
 class WriteThrottle {
  public:
   struct Write {
-    std::string_view key;
+    uint64_t id;
     WriteSize size;
     bool is_staged;
     ReservedSpace& space;
@@ -25,6 +25,7 @@ class WriteThrottle {
 
   // See WriteAdmission::admit_write().
   ReadyOrTask<Result<Semaphore::Permit>> admit_write(Write write);
+  ArrivalTimes& get_arrival_times() { return arrival_times_; }
   // True for a few seconds after a write has failed with kNoSpace.
   bool has_reported_no_space() const { return services_.runtime.get_time() < no_space_end_time_; }
   // The same after a write has waited for a quarter of its limit.
@@ -48,7 +49,7 @@ class WriteThrottle {
   void spend_tokens(WriteSize size);
   bool has_recent_no_space() const;
   bool is_out_of_space(Duration age) const;
-  Error refuse_write(std::string_view key, Duration age);
+  Error refuse_write(uint64_t write_id, Duration age);
 
   SegmentServices& services_;
   SpaceMonitor& space_;

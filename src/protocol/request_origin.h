@@ -10,9 +10,10 @@ namespace zonestore {
 struct RequestOrigin {
   static constexpr uint32_t kUnknownAge = UINT32_MAX;
 
-  uint64_t connection_id = 0;   // Of the client's own connection, or 0.
-  uint32_t request_number = 0;  // It increases on that connection.
-  uint32_t signed_s = 0;        // By the client's clock. 0 if the signature says nothing about the request's age.
+  uint64_t credential_hash = 0;  // See WriteQueue.
+  uint64_t connection_id = 0;    // Of the client's own connection, or 0.
+  uint32_t request_number = 0;   // It increases on that connection.
+  uint32_t signed_s = 0;         // By the client's clock. 0 if the signature says nothing about the request's age.
   uint32_t head_age_ms = 0;
   uint32_t end_age_ms = 0;  // Of the last byte.
   // Of the previous response on a direct connection. The client has sent the request after it.

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <string_view>
 
 #include "base/result.h"
 #include "range/keep_policy.h"
@@ -34,9 +33,9 @@ class WriteAdmission {
   virtual ~WriteAdmission() = default;
 
   // Paces the write, and returns its claim on `space`. Waits for about a second, or for two if the write is part of a
-  // staged body. A retry with the same `key` keeps its position in the queue.
+  // staged body. A retry with the same `write_id` keeps its position in the queue.
   // Errors: kNoSpace (the cluster is full), kOverloaded (GC is behind), kUnavailable.
-  virtual ReadyOrTask<Result<Semaphore::Permit>> admit_write(std::string_view key, WriteSize size, bool is_staged,
+  virtual ReadyOrTask<Result<Semaphore::Permit>> admit_write(uint64_t write_id, WriteSize size, bool is_staged,
                                                              ReservedSpace& space) = 0;
   // For a bucket without a setting.
   virtual KeepPolicy get_default_keep_policy() = 0;

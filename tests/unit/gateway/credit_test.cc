@@ -22,7 +22,7 @@ class CreditTest : public testing::Test {
     CreditQueue& queue = queues_[sender_index];
     while (true) {
       queue.expire_credit(runtime_.get_time(), queues_.size());
-      CreditQueue::Ticket ticket(queue, credential_hash, kCost, [&] { return runtime_.get_time(); });
+      CreditQueue::Ticket ticket(queue, credential_hash, kCost, runtime_.get_time(), /*waits_at_owner=*/false);
       if (!ticket.is_admitted()) co_await ticket.served.wait();
       const TimePoint send_time = runtime_.get_time();
       idle_time_ = std::max(idle_time_, send_time) + 500us;

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/write_grant.h"
 #include "support/segment_services_fixture.h"
 
 namespace zonestore {
@@ -56,7 +57,8 @@ class WriteThrottleTest : public testing::Test, protected SegmentServicesFixture
 
   Result<Semaphore::Permit> admit_write(std::string_view key = "key", uint64_t payload_bytes = 65536) {
     const auto admit = [&]() -> Task<Result<Semaphore::Permit>> {
-      co_return co_await throttle.admit_write({key, {payload_bytes}, /*is_staged=*/false, reserved, /*range_count=*/1});
+      co_return co_await throttle.admit_write(
+          {get_write_id(key), {payload_bytes}, /*is_staged=*/false, reserved, /*range_count=*/1});
     };
     return runtime.run_task(admit());
   }
@@ -198,7 +200,7 @@ TEST_F(WriteThrottleTest, RetryOfRefusedWritePrecedesNewerWrites) {
   TaskScope scope;
   for (const char* key : {"newer", "key", "newest"}) {
     scope.spawn([&, key]() -> Task<> {
-      if (co_await throttle.admit_write({key, {65536}, /*is_staged=*/false, reserved, /*range_count=*/1}))
+      if (co_await throttle.admit_write({get_write_id(key), {65536}, /*is_staged=*/false, reserved, /*range_count=*/1}))
         admitted_keys.emplace_back(key);
     });
     runtime.run_for(10ms);
@@ -274,6 +276,14 @@ TEST_F(WriteThrottleTest, FreeZonesOnTwoTargetsAreNoSpaceOnlyIfNoMoveCanUseThem)
   cluster.set_unplaceable_bytes(cluster.capacity_bytes() / 9);
   space.set_cluster_space(cluster);
   EXPECT_TRUE(has_error(admit_write(), ErrorCode::kNoSpace));
+}
+
+TEST_F(WriteThrottleTest, LongBacklogBelowTheFillCeilingIsOverload) {
+  set_zones_above_reserve(0);
+  pb::ClusterSpace cluster = space.get_cluster_space();
+  cluster.mutable_gc()->set_reclaimable_bytes(cluster.capacity_bytes() / 40);
+  space.set_cluster_space(cluster);
+  for (int count = 0; count < 10; ++count) EXPECT_TRUE(has_error(admit_write(), ErrorCode::kOverloaded));
 }
 
 TEST_F(WriteThrottleTest, ProvisionalTotalsNeverMeanFull) {
