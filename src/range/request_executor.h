@@ -1,5 +1,6 @@
 #pragma once
 
+#include "range/bucket_executor.h"
 #include "range/checkpointer.h"
 #include "range/late_request_guard.h"
 #include "range/mutation_plan.h"
@@ -13,6 +14,15 @@ namespace zonestore {
 
 // Executes the requests of a serving range. Every answer either follows the commit of the request's own record or has
 // passed the read barrier, so an owner that has been replaced gives none.
+//
+// An append reaches it through ObjectWriter, which reads the body, RangeClient, which finds the owner, and the owner's
+// RangeHost, whose WriteQueue decides the order. Like every mutation, it then takes these steps:
+// 1. start_mutation() waits while a full cluster's index is being compacted.
+// 2. claim_space() waits for GC, and reserves bytes in the log.
+// 3. confirm_sender() asks the sender whether the client still waits, unless the request is recent.
+// 4. lock_key() waits for the key's earlier mutations.
+// 5. plan_records() validates the request against the committed state. A refusal ends at the read barrier.
+// 6. submit_records() assigns the LSNs. RangeLog ends the operation when they have committed.
 class RequestExecutor {
  public:
   RequestExecutor(Runtime& runtime, pb::KeyInterval interval, WriteAdmission& admission, CommittedState& state,
@@ -37,8 +47,9 @@ class RequestExecutor {
 
   friend class RangeOperation;
 
-  // The steps of a mutation, in order. Each receives the result of the wait before it, and calls the next one. So a
-  // mutation that needs no wait reaches the log within start_operation(), and has no coroutine.
+  // Each step receives the result of the wait before it, and calls the next one. So a mutation that needs no wait
+  // reaches the log within start_operation(), and has no coroutine.
+  void start_mutation(RangeOperation& operation);
   void claim_space(RangeOperation& operation, Result<void> backlog_status);
   void confirm_sender(RangeOperation& operation, Result<Semaphore::Permit> admission);
   void lock_key(RangeOperation& operation, Result<void> confirmation);
@@ -56,7 +67,7 @@ class RequestExecutor {
   LateRequestGuard::Request describe_request(const RangeOperation& operation) const;
   // Passes the read barrier, unless `status` is an error that says nothing about the range's objects.
   Task<> confirm_answer(RangeOperation& operation, Result<void> status);
-  Result<void> check_expiration_fence(const RangeCall& call) const;
+  void start_query(RangeOperation& operation);
   // Precedes execute_query() for a listing of parts, which visits all parts of its upload without yielding.
   Task<> pace_part_listing(RangeOperation& operation);
   // Precedes execute_query() for a LIST, so that a burst of them does not share one iteration of the event loop.
@@ -64,13 +75,6 @@ class RequestExecutor {
   // Like a step of a mutation.
   void execute_query(RangeOperation& operation, Result<void> wait_status);
   Task<> execute_bucket_request(RangeOperation& operation);
-  Task<Result<pb::RangeResponse>> close_bucket(const pb::RangeRequest& request);
-  Task<Result<pb::RangeResponse>> forget_bucket(const pb::RangeRequest& request);
-  Task<Result<pb::RangeResponse>> fence_expirations(const pb::RangeRequest& request);
-  // Fails with kBucketNotEmpty at the first object. Returns the end of the keys that it has checked, which precedes
-  // that of `keys` if they include more than `max_skipped_count` deleted ones.
-  Task<Result<std::string>> check_bucket_is_empty(const pb::KeyInterval& keys, size_t max_skipped_count);
-  pb::KeyInterval get_bucket_keys(const pb::RangeRequest& request, pb::RangeResponse& response) const;
 
   Runtime& runtime_;
   const pb::KeyInterval interval_;
@@ -83,8 +87,8 @@ class RequestExecutor {
   const RebuildGuard& rebuild_guard_;
   const RootStore& root_store_;
   std::shared_ptr<ReadOnlyState> read_only_state_;
+  BucketExecutor buckets_{runtime_, interval_, state_, checkpointer_, log_, root_store_};
   LateRequestGuard late_requests_{runtime_};
-  std::map<uint64_t, uint64_t> min_settings_versions_;  // Of expirations, by bucket id.
   // By a hash of the key: no mutation has joined its queue later, here or at an earlier owner.
   std::vector<TimePoint> queue_times_;
   Semaphore key_listing_lock_{1};
