@@ -38,6 +38,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [hot-path.md](hot-path.md) | CPU per request, and the gain of each change |
 | | [append-path.md](append-path.md) | Loop pacing, packed rounds, deadlines, and randomized trials of each change |
 | | [overload.md](overload.md) | Load shedding, credits, read pacing, TLS reconnects and stalled readers |
+| | [write-queue.md](write-queue.md) | The owner orders writes by their first attempt, with tickets and grants |
 | | [read-path.md](read-path.md) | The chunk cache, zero-copy replies and vectorized MD5 |
 | | [following.md](following.md) | Streaming a live trip: hints from the owner, stalled followers, proxies and players |
 | | [build-flags.md](build-flags.md) | Profile-guided and link-time optimization |

@@ -56,3 +56,8 @@ and writes got 507 until a replacement started. That is still so: two of five ru
 Both were seen with 320 saturated targets. These runs had no CPU model and at most 12.
 
 **Tests.** `FewRangesHighFillTest`, and the expected failure `HighFillKnownIssueTest`. Each first checks that the same load has short waits without the fault.
+
+## In 0.4.0
+
+The [owner's queue](../write-queue.md) serves the backlog in order, which lowered the longest wait of this load from 18.8 to 12.7 s. `HighFillKnownIssueTest` still fails:
+the cluster takes about 550 writes per second, so its 6,060 need 11 s in any order. The estimate of 9 s above was wrong. Only a faster GC can end it.

@@ -19,6 +19,10 @@ Moves begin as soon as writes wait for zones. The rule does not ask why the spac
 
 The two parts were not measured apart.
 
+**A second cause.** A write that had been retried for 5 s got 507 if garbage was below 3%, at any fill. GC can reach that while it works off a backlog:
+a simulated outage gave 331 such answers at a live fraction of 0.817. The rule now also needs a fill above 90% (`LongBacklogBelowTheFillCeilingIsOverload`).
+Two reports from real clusters, of 507 at 84% after faults and with eight gateways, fit this cause, but were not reproduced.
+
 **Not built.** Treating a briefly suspected target as slow would have added one more threshold, and a target just below it would have had the same effect.
 
 **Test.** `WriteThrottleTest.FreeZonesOnTwoTargetsAreNoSpaceOnlyIfNoMoveCanUseThem`. A simulated cluster with the same pauses got 1,958 503s and no 507 in 40 s before the fix, so it was not kept.
