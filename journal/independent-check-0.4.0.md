@@ -95,3 +95,77 @@ The tester read the changes of the fault tests, the audit's model and the simula
 | The audit accepts 412 for the MD5 of an upload beyond its bytes | It follows the documented change, and accepts no more data than before |
 | The simulator's object model has restores, and its durability checker has coded rows | As strict for replicas and for the earlier requests |
 | Three tests of nodes of 0.2.0 are deleted | Those nodes can no longer connect |
+
+## The final check: the write queue and following
+
+A second independent tester (a model) repeated the check after the [write queue](write-queue.md) and [following](following.md) were added. The clusters ran on eight cores,
+which they shared with each other and with other jobs (a load average of 40 to 80 on 32 cores). **Times are therefore no benchmark, and do not rank the versions.**
+
+| Promise | Result |
+| --- | --- |
+| P1 to P3, and no stale answer | Held in six histories with 540,349 events. The placement of replicas was not inspected |
+| P4: requests succeed within 10 s | Exceeded in three of four runs of the main job, by up to 5.2 s, and in two of three controls. The offered load was near or above GC's rate |
+| 507 means that the cluster is full | **Not held** after two targets return with old disks, as in 0.3.0 |
+| Overload alone excludes no node | Held |
+| Goodput at twice the capacity stays above 90% of the peak | No collapse, but the noise exceeded 10% |
+| A write waits at most the outage plus 1.2 times its backlog; credentials take turns | Not tested. The queue's own measurements miss the first |
+| A follower gets exactly the trip's bytes across failovers and GC, and a clean end only after the close | Held |
+| Following through proxies, with players, or with 10,000 followers | Not tested |
+| A full cluster of 0.3.0 can be finalized, and then deletes | Held |
+
+### The main job under faults
+
+`bench fleet` offered 300 appends/s to three gateways, three controllers and ten targets of 160 zones of 1 MiB, at 85% full. For 100 s (35 s in the repetition), random faults killed, paused and partitioned
+nodes of every role, and restarted up to two targets with old or empty disks, together with one or two gateways. `bench check` checked each history.
+
+| Run | Events | Lost or wrong | Longest wait | Waits over 10 s | Attempts with 507 |
+| --- | --- | --- | --- | --- | --- |
+| Seed 1 | 66,654 | 0 | 9.4 s | 0 | 0 |
+| Seed 2 | 87,662 | 0 | 10.3 s | 10 | 76,376 |
+| Seed 3 | 89,192 | 0 | 10.5 s | 1 | 0 |
+| Seed 2, repeated to study its 507s | 61,926 | 0 | 15.2 s | 161 | 21,979 |
+| Seed 2, control without the queue | 71,894 | 0 | 11.5 s | 109 | 11,842 |
+
+Seed 3's wait spanned several consecutive faults.
+
+**507 after two old disks (open).** In seed 2, targets 6 and 9 returned with disks that were 4 s old. Both were erased after 7 s. Writes then still got 507 intermittently, mostly at a live fraction of 0.84,
+for the remaining two minutes, with every node up and about 300 appends/s succeeding on retries. The status reported only `capacity_missing`. In the repetition, health returned after 37 s, and in the control after 17 s.
+Seed 1 had the same fault on other targets without a 507. A second script injected only the two old disks:
+
+| Version | Health is ok after | Attempts with 507 | Longest wait |
+| --- | --- | --- | --- |
+| 0.3.0 | 30 s | 20,951 | 10.6 s |
+| Without the queue | 25 s | 6,130 | 9.8 s |
+| With the queue, two later runs on busier cores | 25 s; 40 s | 11,367; 38,874 | 14.7 s; 12.8 s |
+
+So the 507 is older than the queue. Whether the queue prolongs it is undecided: the case of two minutes occurred once, and the runs are too few and too noisy.
+The cause was not found. The queue's new condition of 90% fill guards only `lacks_capacity()`, so `is_cluster_full()` is the first suspect. [Few zones](bugs/few-zones-refuse-writes.md) may contribute.
+
+### Followers
+
+During the four runs with the queue, five writers appended to short trips, with a follower on each gateway that resumed with `Range` and `If-Match`. After a failed attempt, a writer sent *other* bytes at the same offset,
+so a follower that saw uncommitted bytes would differ from the final trip. An earlier attempt won eight times.
+
+All 144 followers of 48 trips and 4,494 appends received exactly the final bytes. Of 237 streams, 93 were aborted and resumed, and none ended cleanly before the close. The last one ended 0.8 s after its close.
+
+### Overload
+
+Three gateways and eight targets were 85% full, with 1,024 open trips. Each phase took 15 s. A gateway was killed for 6 s in the third one.
+
+| Offered appends/s | Goodput | Longest wait | Events | Violations |
+| --- | --- | --- | --- | --- |
+| Closed loop of 128; 1,400; 1,400; closed loop | 387; 1,145; 1,070; 663 | 2.4 s | 119,407 | 0 |
+| 1,400; 2,800; 2,800; 1,400 | 692; 857; 911; 655 | 4.3 s | 115,508 | 0 |
+
+There was no 507, the controller excluded no node, and the only failover was that of the killed gateway. The first run offered too little, because its closed loop underestimated the capacity.
+A trip has one append in flight, so the rest of the excess waited in the generator, and is not in the longest wait.
+
+### Finalizing a full cluster
+
+0.3.0 filled clusters of three and six targets until empty PUTs got 507. All nodes were then upgraded in turn. `upgrade finalize` took 1.5 and 1.1 s while PUTs still got 507.
+All 235 and 472 objects were intact. In each cluster, 160 deletes succeeded, including ten of trips, and so did the next PUT. After a crash of both gateways, the deleted keys gave 404 and the others their bytes.
+
+### The queue's changes of tests
+
+No existing fault test or simulator checker changed. `credit_test.cc` and `write_throttle_test.cc` only follow new signatures, with the same assertions, so they are as strict.
+The new `WriteBacklogTest` derives its limit from the rate of the same run, so it checks the order of writes, and would pass if that rate fell.
