@@ -158,6 +158,7 @@ def test_rebuild_refuses_the_drives_of_a_declared_rehearsal(live, tmp_path):
     with reserve_port_block() as base_port, contextlib.ExitStack() as stack:
         rehearsal = copy_cluster(live, tmp_path / "rehearsal", base_port, is_declared=True)
         stack.callback(rehearsal.delete_data)
+        stack.callback(rehearsal.stop)
         rehearsal.start(empty_etcd=True)
         rehearsal.run_command("rebuild")
         rehearsal.run_command("key", "enable", live.credentials["access_key_id"])
