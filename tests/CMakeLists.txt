@@ -12,7 +12,7 @@ foreach(module IN LISTS modules)
   target_link_libraries(${module}_test PRIVATE zonestore_${module} zonestore_test_support)
   add_test(NAME ${module}_test COMMAND ${module}_test)
 endforeach()
-target_link_libraries(target_test PRIVATE zonestore_controller)
+target_link_libraries(target_test PRIVATE zonestore_controller zonestore_segment)
 target_link_libraries(controller_test PRIVATE zonestore_rebuild)
 
 add_executable(file_drive_power_loss_test audit/file_drive_power_loss_test.cc)

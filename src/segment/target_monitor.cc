@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "cluster/placeable_space.h"
 #include "cluster/zone_sizes.h"
+#include "protocol/relay_messages.h"
 #include "segment/placement.h"
 
 namespace zonestore {
@@ -27,6 +28,10 @@ constexpr size_t kMaxSpaceRequestCount = 16;
 constexpr size_t kMaxSmallClusterTargetCount = 32;
 // Bounds a thread's mean request rate at any target count. The cluster map supplies the counts that are not recent.
 constexpr Duration kMinSpaceRequestInterval = 8ms;
+// An idle connection between two targets stays open for longer.
+constexpr Duration kRelayLinkLifetime = 10s;
+constexpr Duration kRelayLinkTestTimeout = 2s;
+constexpr Duration kRelayLinkRetestDelay = 500ms;
 
 // An allocation of no replicas changes nothing and returns the target's space.
 pb::AllocateZoneRequest make_probe_request(uint32_t target_id) {
@@ -85,6 +90,36 @@ void TargetMonitor::detect_silent_targets() {
     if (reply_count <= target_ids.size()) co_return;  // The cause is more likely this gateway's link.
     for (const uint32_t target_id : target_ids) suspect_target(target_id);
   });
+}
+
+bool TargetMonitor::check_relay_link(uint32_t relay_id, uint32_t target_id) {
+  const TimePoint now = runtime_.get_time();
+  if (now >= next_link_cleanup_time_) {
+    next_link_cleanup_time_ = now + kRelayLinkLifetime;
+    erase_if(relay_links_,
+             [&](const auto& entry) { return std::max(entry.second.expiry_time, entry.second.next_test_time) <= now; });
+  }
+  RelayLink& link = relay_links_[{relay_id, target_id}];
+  if (now < link.expiry_time) return true;
+  if (now >= link.next_test_time) {
+    link.next_test_time = TimePoint::max();
+    scope_.spawn(test_relay_link(relay_id, target_id));
+  }
+  return false;
+}
+
+Task<> TargetMonitor::test_relay_link(uint32_t relay_id, uint32_t target_id) {
+  const auto reply = co_await call_target(relay_id, kTestRelayLink, {target_id}, kRelayLinkTestTimeout);
+  if (!reply) ZS_PROBE("target_monitor.relay_link_failed");
+  const TimePoint now = runtime_.get_time();
+  relay_links_[{relay_id, target_id}] = {.expiry_time = reply ? now + kRelayLinkLifetime : TimePoint::min(),
+                                         .next_test_time = now + kRelayLinkRetestDelay};
+}
+
+void TargetMonitor::record_relay_outcome(uint32_t relay_id, uint32_t target_id, bool has_succeeded) {
+  RelayLink& link = relay_links_[{relay_id, target_id}];
+  const TimePoint now = runtime_.get_time();
+  link.expiry_time = has_succeeded && now < link.expiry_time ? now + kRelayLinkLifetime : TimePoint::min();
 }
 
 void TargetMonitor::record_space(uint32_t target_id, const pb::TargetSpace& space) {

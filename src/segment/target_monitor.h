@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <map>
 #include <span>
@@ -59,6 +60,14 @@ class TargetMonitor {
   void start_call(Call<Response>& call, uint32_t target_id, RpcMethod<Request, Response> method, const Request& request,
                   Duration timeout, BufferChain payload = {}) {
     start_encoded_call(call, target_id, method.get_options(timeout), {encode_rpc_header(request), std::move(payload)});
+  }
+
+  template <typename Response>
+  void start_encoded_call(Call<Response>& call, uint32_t target_id, const CallOptions& options, RpcMessage&& request) {
+    call.monitor_ = this;
+    call.target_id_ = target_id;
+    call.start_time_ = runtime_.get_time();
+    send_request(call, target_id, options, std::move(request));
   }
 
   // start_call() as a task. It encodes `request` before it returns.
@@ -124,6 +133,12 @@ class TargetMonitor {
   // otherwise spend one hedge delay on each. In a large cluster it rarely meets more than one.
   void detect_silent_targets();
 
+  // Whether `relay_id` has recently reached `target_id`, and has not failed to since. If not, the link is tested in the
+  // background, which also opens its connection. Requires: Feature::kRelayedAppends.
+  bool check_relay_link(uint32_t relay_id, uint32_t target_id);
+  // After a failure, only a test makes the link count as working again.
+  void record_relay_outcome(uint32_t relay_id, uint32_t target_id, bool has_succeeded);
+
   void record_space(uint32_t target_id, const pb::TargetSpace& space);
   // Returns the count in a recent reply, or else the count in the view.
   uint32_t get_free_zone_count(const TargetInfo& target) const;
@@ -173,13 +188,10 @@ class TargetMonitor {
     pb::TargetSpace space;
   };
 
-  template <typename Response>
-  void start_encoded_call(Call<Response>& call, uint32_t target_id, const CallOptions& options, RpcMessage&& request) {
-    call.monitor_ = this;
-    call.target_id_ = target_id;
-    call.start_time_ = runtime_.get_time();
-    send_request(call, target_id, options, std::move(request));
-  }
+  struct RelayLink {
+    TimePoint expiry_time = TimePoint::min();  // It counts as working until then.
+    TimePoint next_test_time = TimePoint::min();
+  };
 
   template <typename Response>
   Task<Result<WithPayload<Response>>> await_call(uint32_t target_id, CallOptions options, RpcMessage request) {
@@ -205,12 +217,15 @@ class TargetMonitor {
   void send_request(RpcCall& call, uint32_t target_id, const CallOptions& options, RpcMessage&& request);
   void record_outcome(uint32_t target_id, const Result<RpcMessage>& reply);
   Task<> probe_target(uint32_t target_id);
+  Task<> test_relay_link(uint32_t relay_id, uint32_t target_id);
 
   Runtime& runtime_;
   RpcTransport& transport_;
   ClusterView& view_;
   CallTable unsent_calls_{runtime_};  // Ends the calls to unknown targets.
   std::unordered_map<uint32_t, TargetState> states_;
+  boost::unordered_flat_map<std::pair<uint32_t, uint32_t>, RelayLink> relay_links_;  // By relay and target.
+  TimePoint next_link_cleanup_time_;
   Duration mean_supervised_duration_{};
   Duration mean_round_trip_{};  // Of allocations and probes.
   uint32_t range_count_ = 1;

@@ -27,6 +27,8 @@ struct TargetConfig {
   // Bounds the cached record offset tables (8 bytes per record) and summaries of finished zones.
   size_t offset_cache_bytes = size_t{512} << 20;
   size_t summary_cache_bytes = size_t{64} << 20;
+  // Bounds the appends that this target relays at a time. Gateways send the excess directly.
+  uint64_t max_relayed_bytes = uint64_t{64} << 20;
   // The entries in one reply of ReadSummary or ReportZones. It bounds an event loop iteration at both ends.
   uint32_t max_page_entry_count = 2048;
 };
