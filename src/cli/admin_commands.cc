@@ -5,6 +5,7 @@
 #include "cli/gateway_call.h"
 #include "cli/status_output.h"
 #include "cluster/admin_client.h"
+#include "cluster/cluster_record.h"
 #include "cluster/coordinator_keys.h"
 #include "controller/control_plane/control_plane_monitor.h"
 #include "protocol/range_methods.h"
@@ -76,6 +77,20 @@ Task<Result<void>> finalize_upgrade(NodeEnvironment environment) {
   AdminClient admin(environment, /*timeout=*/30s);
   ZS_CO_ASSIGN(const uint32_t cluster_version, co_await admin.finalize_upgrade());
   fmt::print("The cluster has cluster_version={}.\n", cluster_version);
+  co_return {};
+}
+
+Task<Result<void>> switch_coding(NodeEnvironment environment, std::string code) {
+  ZS_CO_ASSIGN(const CodingPolicy policy, parse_coding_policy(code));
+  if (!policy.is_off()) co_return make_error(ErrorCode::kNotImplemented, "this build does not support erasure coding");
+  AdminClient admin(environment, /*timeout=*/30s);
+  ZS_CO_TRY(co_await admin.get_status());
+  // A controller of release 0.3.0 does not know the request.
+  ZS_CO_ASSIGN(const ClusterVersion version, co_await read_cluster_version(environment.coordinator));
+  ZS_CO_TRY(check_feature_enabled(version, Feature::kCodedSegments));
+  ZS_CO_TRY(co_await admin.set_coding_policy(policy));
+  fmt::print("Coding is {}. Stored data is rewritten in the background; `zonestore status` shows the progress.\n",
+             format_coding_policy(policy));
   co_return {};
 }
 

@@ -18,5 +18,7 @@ Task<Result<void>> print_placement(NodeEnvironment environment, std::string buck
 Task<Result<void>> administer_node(NodeEnvironment environment, pb::AdminAction action, std::string node_name,
                                    std::string drive_id);
 Task<Result<void>> finalize_upgrade(NodeEnvironment environment);
+// `code` is "K+M" or "off".
+Task<Result<void>> switch_coding(NodeEnvironment environment, std::string code);
 
 }  // namespace zonestore

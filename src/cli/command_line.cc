@@ -189,6 +189,15 @@ void add_upgrade_command(CLI::App& app) {
       [](NodeEnvironment environment, const Settings&, const CLI::App&) { return finalize_upgrade(environment); });
 }
 
+void add_coding_command(CLI::App& app) {
+  add_admin_command(app, "coding", "Set the erasure code of stored data",
+                    [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
+                      return switch_coding(environment, get_text(command, "code"));
+                    })
+      ->add_option("code", "K+M for K data and M parity members, such as 9+3, or `off` for three replicas")
+      ->required();
+}
+
 void add_rebuild_command(CLI::App& app) {
   const auto options = std::make_shared<RebuildOptions>();
   CLI::App* rebuild = add_admin_command(
@@ -415,6 +424,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_membership_command(app, "admit", "Let a target use drives that replace its previous ones",
                          pb::ADMIN_ACTION_ADMIT);
   add_upgrade_command(app);
+  add_coding_command(app);
   add_rebuild_command(app);
   add_key_commands(app);
   add_credential_commands(app);

@@ -98,6 +98,25 @@ Task<Result<uint32_t>> AdminClient::finalize_upgrade() {
   }
 }
 
+Task<Result<void>> AdminClient::set_coding_policy(CodingPolicy policy) {
+  const TimePoint deadline = environment_.runtime.get_time() + timeout_;
+  pb::SetCodingPolicyRequest request;
+  request.set_data_count(policy.data_count);
+  request.set_parity_count(policy.parity_count);
+  while (true) {
+    ZS_CO_ASSIGN(const auto response, co_await call_controller(kSetCodingPolicy, request));
+    if (response.is_on_drives()) co_return {};
+    if (environment_.runtime.get_time() >= deadline) {
+      co_return make_error(
+          ErrorCode::kTimeout,
+          "coding is {}, but no range has stored that on the drives within timeout={}s, so a rebuild of "
+          "etcd would not restore it yet. That continues by itself; see `zonestore status`",
+          format_coding_policy(policy), to_seconds(timeout_));
+    }
+    co_await environment_.runtime.sleep_for(kPollInterval);
+  }
+}
+
 Task<Result<void>> AdminClient::administer_node(pb::AdminAction action, std::string name,
                                                 std::optional<uint64_t> drive_id) {
   pb::AdministerNodeRequest request;

@@ -5,6 +5,7 @@
 
 #include "cluster/controller_locator.h"
 #include "cluster/node_environment.h"
+#include "protocol/coding_policy.h"
 #include "protocol/controller_methods.h"
 
 namespace zonestore {
@@ -34,6 +35,9 @@ class AdminClient {
   // Returns the new cluster version once every running node uses it. It may be repeated.
   // Errors: kInvalidArgument (nothing was changed), kTimeout (the finalization continues by itself).
   Task<Result<uint32_t>> finalize_upgrade();
+  // Returns once a rebuild of etcd would restore the policy. It may be repeated.
+  // Errors: those of pb::SetCodingPolicyRequest (nothing was changed), kTimeout (the policy is set).
+  Task<Result<void>> set_coding_policy(CodingPolicy policy);
 
  private:
   template <typename Request, typename Response>

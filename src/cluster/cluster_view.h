@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/cluster_version.h"
+#include "protocol/coding_policy.h"
 #include "protocol/segment.pb.h"
 #include "runtime/sync.h"
 
@@ -74,6 +75,8 @@ class ClusterView {
   virtual const RangeRoute* find_route(std::string_view key) const = 0;
   // Unlike the rest it is no hint: the cluster has at least this version. Code of a range uses the version of its root.
   virtual ClusterVersion get_cluster_version() const = 0;
+  // Its version is 0 while the policy is unknown.
+  virtual const pb::CodingPolicy& get_coding_policy() const { return pb::CodingPolicy::default_instance(); }
   // Empty unless kHaltKey exists.
   virtual const std::string& get_halt_reason() const = 0;
   // Returns whether the node was removed, or another process has taken its name. The map is then no longer updated.

@@ -77,6 +77,7 @@ class Membership final : public ClusterView {
   // Targets receive neither routes nor free zone counts.
   const RangeRoute* find_route(std::string_view key) const override { return map_.find_route(key); }
   ClusterVersion get_cluster_version() const override { return cluster_version_; }
+  const pb::CodingPolicy& get_coding_policy() const override { return directives_.coding_policy(); }
   const std::string& get_halt_reason() const override { return halt_reason_; }
   bool is_removed() const override { return is_removed_; }
   bool is_isolated() const override { return readiness_.is_isolated(); }

@@ -8,6 +8,7 @@
 #include "cluster/coordinator_keys.h"
 #include "controller/cluster_creation.h"
 #include "controller/cluster_status.h"
+#include "controller/coding_switch.h"
 #include "controller/drive_replacement_tracker.h"
 #include "controller/fill_balance.h"
 #include "controller/starvation_detector.h"
@@ -48,6 +49,7 @@ Task<Result<std::string>> ActiveController::read_halt_reason() {
   ZS_CO_ASSIGN(const auto cluster, decode_cluster_record(entry.value));
   if (state_.cluster_id == 0) state_.cluster_id = cluster.cluster_id();
   upgrade_.record_versions(cluster);
+  keep_newer_policy(state_.coding_policy, cluster.coding_policy());
   ZS_CO_ASSIGN(const CoordinatorEntry halt, co_await coordinator.read_key(kHaltKey));
   co_return halt.value.empty() && state_.cluster_id == 0 ? std::string(kNoClusterReason) : halt.value;
 }
@@ -137,6 +139,10 @@ Task<Result<pb::RegisterNodeResponse>> ActiveController::register_node(pb::Regis
 
 Task<Result<pb::FinalizeUpgradeResponse>> ActiveController::finalize_upgrade(pb::FinalizeUpgradeRequest /*request*/) {
   return upgrade_.finalize_upgrade();
+}
+
+Task<Result<pb::SetCodingPolicyResponse>> ActiveController::switch_coding(pb::SetCodingPolicyRequest request) {
+  return set_coding_policy(state_, election_.make_term_comparison(), {request.data_count(), request.parity_count()});
 }
 
 Task<Result<pb::AdministerNodeResponse>> ActiveController::administer_node(pb::AdministerNodeRequest request) {
@@ -252,6 +258,7 @@ pb::Directives ActiveController::make_directives(const Member& member) const {
   pb::Directives directives;
   directives.set_unix_time_ms(summary_.reference_time_ms);
   directives.set_scrub_id(stale_drive_policy_.get_scrub_id());
+  if (state_.coding_policy.version() > 0) *directives.mutable_coding_policy() = state_.coding_policy;
   const NodeEntry& node = state_.nodes.at(member.id.node_id);
   directives.set_are_absent_drives_repaired(node.is_target() && member.report_count > 0 &&
                                             state_.settled_target_start_count == state_.target_start_count);

@@ -30,6 +30,7 @@ class ActiveController {
   Task<Result<pb::ClusterStatus>> get_status(pb::GetClusterStatusRequest request);
   Task<Result<pb::AdministerNodeResponse>> administer_node(pb::AdministerNodeRequest request);
   Task<Result<pb::FinalizeUpgradeResponse>> finalize_upgrade(pb::FinalizeUpgradeRequest request);
+  Task<Result<pb::SetCodingPolicyResponse>> switch_coding(pb::SetCodingPolicyRequest request);
 
  private:
   // A moment at which every range served and every segment had three replicas.

@@ -32,10 +32,12 @@ Task<Result<uint64_t>> try_create_cluster(Coordinator& coordinator, uint64_t clu
 
 }  // namespace
 
-CoordinatorTransaction make_cluster_creation(uint64_t cluster_id, uint64_t range_id, const ClusterVersion& version) {
+CoordinatorTransaction make_cluster_creation(uint64_t cluster_id, uint64_t range_id, const ClusterVersion& version,
+                                             CodingPolicy coding_policy) {
   pb::ClusterRecord cluster;
   cluster.set_cluster_id(cluster_id);
   raise_cluster_version(cluster, version);
+  if (!coding_policy.is_off()) *cluster.mutable_coding_policy() = encode_coding_policy(coding_policy, /*version=*/1);
   pb::RangeRoot root;
   root.set_range_id(range_id);
   raise_cluster_version(root, version);

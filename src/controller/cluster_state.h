@@ -13,6 +13,7 @@
 #include "controller/map_log.h"
 #include "controller/usage_estimator.h"
 #include "protocol/cluster_version.h"
+#include "protocol/coding_policy.h"
 
 namespace zonestore {
 
@@ -198,6 +199,7 @@ struct ClusterState {
   uint64_t term = 0;
   uint64_t cluster_id = 0;
   ClusterVersion cluster_version;
+  pb::CodingPolicy coding_policy;
   std::string halt_reason;
   UsageEstimator usage;
   std::map<uint32_t, NodeEntry> nodes;

@@ -17,6 +17,7 @@ ControllerNode::ControllerNode(NodeEnvironment environment, ControllerConfig con
   forward_method(kGetClusterStatus, &ActiveController::get_status);
   forward_method(kAdministerNode, &ActiveController::administer_node);
   forward_method(kFinalizeUpgrade, &ActiveController::finalize_upgrade);
+  forward_method(kSetCodingPolicy, &ActiveController::switch_coding);
   dispatcher_.register_handler(kProbeNode, [](const pb::ProbeNodeRequest&, BufferChain payload) {
     return Result<WithPayload<pb::ProbeNodeResponse>>({{}, std::move(payload)});
   });

@@ -115,6 +115,16 @@ uint64_t estimate_rewrite_growth(const ClusterState& state, const ClusterSummary
   return static_cast<uint64_t>(std::min(segment_share, 1.0) * uncounted_bytes);
 }
 
+// Of the coded segments that exist, and of those that GC will write. 0 if there are none.
+size_t find_max_member_count(const ClusterState& state) {
+  uint32_t member_count = decode_coding_policy(state.coding_policy).get_member_count();
+  for (const auto& [range_id, range] : state.ranges) {
+    if (range.report.max_replica_count() > kReplicaCount)
+      member_count = std::max(member_count, range.report.max_replica_count());
+  }
+  return member_count;
+}
+
 // `record` is the target's record after the drain. `state` is unchanged on return.
 Result<void> check_drain(ClusterState& state, uint32_t target_id, pb::NodeRecord record) {
   // Only a drain clears the problem writes_discarded.
@@ -126,7 +136,8 @@ Result<void> check_drain(ClusterState& state, uint32_t target_id, pb::NodeRecord
   const ClusterSummary summary = summarize_cluster(state);
   std::swap(state.nodes.at(target_id).record, record);
   const bool allows_writes = can_commit_records(state);
-  const uint64_t usable_bytes = get_usable_bytes(make_cluster_space(state, summarize_cluster(state)));
+  const ClusterSummary drained_summary = summarize_cluster(state);
+  const uint64_t usable_bytes = get_usable_bytes(make_cluster_space(state, drained_summary));
   std::swap(state.nodes.at(target_id).record, record);
   const auto make_refusal = [&](std::string_view remainder) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -135,6 +146,16 @@ Result<void> check_drain(ClusterState& state, uint32_t target_id, pb::NodeRecord
   };
   if (!allows_writes)
     return make_refusal("fewer than three failure domains with a writable drive, which stops all writes");
+  // Repair would move the live records to narrower segments, which take more space than the check below assumes.
+  if (const size_t domain_count = drained_summary.domain_capacity_bytes.size(),
+      member_count = find_max_member_count(state);
+      domain_count < member_count && domain_count < summary.domain_capacity_bytes.size()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "this drain of target={} would leave {} failure domains with a writable drive, and coded segments "
+        "need {}; start or add a target, or choose a narrower code and wait for the rewrite, first",
+        record.name(), domain_count, member_count);
+  }
   const bool keeps_capacity = get_target_state(state, target_id) == pb::TARGET_STATE_UP &&
                               usable_bytes >= get_usable_bytes(make_cluster_space(state, summary));
   const uint64_t required_bytes =

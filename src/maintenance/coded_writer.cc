@@ -27,7 +27,7 @@ uint64_t get_reserved_bytes(uint64_t capacity_bytes, uint32_t block_size) {
 }  // namespace
 
 std::optional<CodingPolicy> get_usable_coding_policy(const MaintenanceContext& context) {
-  CodingPolicy policy = context.config.coding_policy;
+  CodingPolicy policy = context.get_coding_policy();
   if (policy.data_count == 0 || !is_feature_enabled(context.range.get_cluster_version(), Feature::kCodedSegments))
     return std::nullopt;
   const size_t domain_count = context.placement.count_member_domains(pb::ZONE_CLASS_OVERFLOW);

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "lifecycle/lifecycle_config.h"
+#include "protocol/coding_policy.h"
 #include "runtime/runtime.h"
 
 namespace zonestore {
@@ -15,16 +16,7 @@ enum class VictimPolicy : uint8_t {
   kGreedy,
 };
 
-// A Reed-Solomon code. See check_coding() for the limits.
-struct CodingPolicy {
-  uint32_t data_count = 0;  // 0 turns coding off.
-  uint32_t parity_count = 0;
-};
-
 struct MaintenanceConfig {
-  // GC converts closed segments to this code. With 9+3, the same data takes 1.33 zones instead of 3. Only tests may set
-  // it, because a full cluster, a drain and the status do not yet account for it (journal/erasure-coding.md).
-  CodingPolicy coding_policy;
   VictimPolicy victim_policy = VictimPolicy::kCostBenefit;
   // GC copies while a target has less than this fraction of its zones free above the level at which writes slow down.
   double gc_free_fraction = 0.008;

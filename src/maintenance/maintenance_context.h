@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "maintenance/maintenance_config.h"
 #include "maintenance/space_monitor.h"
@@ -26,6 +27,17 @@ struct MaintenanceContext : SegmentServices {
   [[nodiscard]] auto register_copy() const {
     const auto entry = copy_topology_versions.insert(view.get_topology_version());
     return absl::Cleanup([this, entry] { copy_topology_versions.erase(entry); });
+  }
+
+  CodingPolicy get_coding_policy() const { return decode_coding_policy(view.get_coding_policy()); }
+
+  // True if the segment is coded, and has more members or fewer parity members than the policy. An unknown policy
+  // permits every segment.
+  bool is_outdated(const pb::Segment& segment) const {
+    const CodingPolicy policy = get_coding_policy();
+    return segment.has_coding() && view.get_coding_policy().version() > 0 &&
+           (std::cmp_greater(segment.replicas_size(), policy.get_member_count()) ||
+            segment.coding().parity_count() < policy.parity_count);
   }
 
   // True if another range may refer to the segment.

@@ -24,6 +24,7 @@ RangeMaintenance::RangeMaintenance(Range& range, MaintenanceServices& services)
   scope_.spawn(repairer_.run());
   scope_.spawn(compactor_.run());
   scope_.spawn(mover_.run());
+  scope_.spawn(recoder_.run());
   scope_.spawn(lifecycle_.run());
   scope_.spawn(evictor_.run());
 }

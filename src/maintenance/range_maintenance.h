@@ -6,6 +6,7 @@
 #include "maintenance/kept_trip_evictor.h"
 #include "maintenance/maintenance_services.h"
 #include "maintenance/replica_mover.h"
+#include "maintenance/segment_recoder.h"
 #include "maintenance/segment_releaser.h"
 #include "maintenance/segment_repairer.h"
 #include "maintenance/shared_segments.h"
@@ -42,6 +43,7 @@ class RangeMaintenance {
   SegmentRepairer repairer_;
   BackingCompactor compactor_;
   ReplicaMover mover_;
+  SegmentRecoder recoder_{context_, monitor_, collector_};
   LifecycleWorker lifecycle_;
   KeptTripEvictor evictor_{context_, services_.kept_trips_};
   TaskScope scope_;

@@ -79,10 +79,12 @@ void RedundancyMonitor::scan_segment(const pb::Segment& segment, RedundancyScan&
   }
   count_copies(segment, plan, report);
   if (!plan.replaced_indexes.empty()) scan.repairable_ids.push_back(segment.segment_id());
+  if (context_.is_outdated(segment)) scan.outdated_ids.push_back(segment.segment_id());
 }
 
 void RedundancyMonitor::count_copies(const pb::Segment& segment, const ReplacementPlan& plan, pb::RangeReport& report) {
   report.set_segment_count(report.segment_count() + 1);
+  report.set_max_replica_count(std::max<uint32_t>(report.max_replica_count(), segment.replicas_size()));
   const bool is_in_root = context_.range.is_in_root(segment.segment_id());
   // Recovery needs a replica even of an empty segment in the root, to prove that it is empty.
   if (plan.lacks_copies && (segment.record_limit() > 0 || is_in_root)) {
@@ -127,6 +129,7 @@ void RedundancyMonitor::count_live_bytes(const pb::Segment& segment, RedundancyS
   // That ends with a rewrite, so the fill would otherwise rise throughout a drain onto smaller zones.
   if (zone_ratio < 1) zone_ratio = std::lerp(zone_ratio, 1.0, estimate_rewritten_share(context_, segment));
   const auto counted_bytes = static_cast<uint64_t>(zone_ratio * static_cast<double>(live_bytes));
+  scan.report.set_data_bytes(scan.report.data_bytes() + (counted_bytes * RedundancyScheme(segment).get_data_count()));
   for (const pb::Replica& replica : segment.replicas()) {
     const ReplicaState state = get_copy_state(context_.view, segment, replica);
     if (state == ReplicaState::kLost || state == ReplicaState::kUnreachable) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/coding_policy.pb.h"
 #include "protocol/controller.pb.h"
 #include "protocol/upgrade.pb.h"
 #include "rpc/rpc.h"
@@ -13,6 +14,7 @@ inline constexpr RpcMethod<pb::GetClusterStatusRequest, pb::ClusterStatus> kGetC
 inline constexpr RpcMethod<pb::AdministerNodeRequest, pb::AdministerNodeResponse> kAdministerNode{
     303, RpcLane::kControl, false};
 inline constexpr RpcMethod<pb::FinalizeUpgradeRequest, pb::FinalizeUpgradeResponse> kFinalizeUpgrade{330};
+inline constexpr RpcMethod<pb::SetCodingPolicyRequest, pb::SetCodingPolicyResponse> kSetCodingPolicy{335};
 
 // Served by every gateway thread, target and controller.
 inline constexpr RpcMethod<pb::ProbeNodeRequest, pb::ProbeNodeResponse> kProbeNode{304};
@@ -24,7 +26,7 @@ inline constexpr RpcMethod<pb::RelayCallRequest, pb::RelayCallResponse> kRelayCa
 inline constexpr RpcMethod<pb::UpdateMapRequest, pb::UpdateMapResponse> kUpdateMap{305};
 // Version 0.3.0 also calls the methods 306 to 308, and tolerates kNotImplemented.
 
-// The Error::detail of a refused kAdministerNode that lacks only the reports of ranges that are changing their owner.
+// The Error::detail of a refused command that lacks only the reports of ranges that are changing their owner.
 inline constexpr uint64_t kAwaitsReportsDetail = 1;
 
 }  // namespace zonestore

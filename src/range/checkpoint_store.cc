@@ -82,7 +82,9 @@ Task<Result<pb::Manifest>> CheckpointStore::read_manifest(pb::ManifestReference 
                co_await read_blocks(std::move(locations), /*is_background=*/false));
   std::string bytes;
   for (const BufferChain& part : parts) bytes += part.to_string();
-  co_return co_await decode_manifest(services_.runtime, std::move(bytes));
+  ZS_CO_ASSIGN(pb::Manifest manifest, co_await decode_manifest(services_.runtime, std::move(bytes)));
+  record_coding_policy(manifest.coding_policy());
+  co_return manifest;
 }
 
 Task<Result<void>> CheckpointStore::load_checkpoint(pb::RangeRoot root) {

@@ -27,6 +27,10 @@ class CheckpointStore : public BlockStore {
   // Loads the root's manifests and the block directories of their runs into the state. After an error, call it again.
   Task<Result<void>> load_checkpoint(pb::RangeRoot root);
 
+  // The newest one in the manifests that were read or installed.
+  const pb::CodingPolicy& get_coding_policy() const { return coding_policy_; }
+  void record_coding_policy(const pb::CodingPolicy& policy) { keep_newer_policy(coding_policy_, policy); }
+
   void retire_segment(SegmentId segment_id) {
     writer_.retire_segment(segment_id);
     merge_writer_.retire_segment(segment_id);
@@ -55,6 +59,7 @@ class CheckpointStore : public BlockStore {
   SegmentWriter writer_;
   SegmentWriter merge_writer_;
   bool is_merging_ = false;
+  pb::CodingPolicy coding_policy_;
 };
 
 }  // namespace zonestore

@@ -131,6 +131,9 @@ Task<Result<void>> Checkpointer::write_and_install_checkpoint(bool is_final, boo
   pb::Manifest manifest;
   manifest.set_index_state(std::move(checkpoint.state));
   manifest.mutable_index_segment_ids()->Add(checkpoint.segment_ids.begin(), checkpoint.segment_ids.end());
+  pb::CodingPolicy coding_policy = store_.get_coding_policy();
+  keep_newer_policy(coding_policy, services_.view.get_coding_policy());
+  if (coding_policy.version() > 0) *manifest.mutable_coding_policy() = coding_policy;
   pb::ManifestPart part;
   part.set_checkpoint_lsn(lsn);
   part.set_root_sequence(root_store_.get_root().sequence());
@@ -157,6 +160,7 @@ Task<Result<void>> Checkpointer::write_and_install_checkpoint(bool is_final, boo
   }));
   ZS_PROBE("checkpoint.installed");
   checkpointed_index_bytes_ = index_bytes;
+  store_.record_coding_policy(coding_policy);
   table_.install_checkpoint(reference, checkpoint.segment_ids);
   for (const SegmentId segment_id : removed_ids) pool_.remove_unlisted_segment(segment_id);
   log_space_.retry_reservations();
@@ -248,7 +252,10 @@ bool Checkpointer::has_many_deleted_trips() const {
 }
 
 bool Checkpointer::is_checkpoint_due() const {
-  return has_reached_tail_bound() || holds_last_zones() || has_index_backlog();
+  // One manifest with a new policy suffices for a rebuild, so the other ranges store it with their next checkpoint.
+  const bool has_new_policy = root_store_.get_root().interval().start().empty() &&
+                              services_.view.get_coding_policy().version() > store_.get_coding_policy().version();
+  return has_reached_tail_bound() || holds_last_zones() || has_index_backlog() || has_new_policy;
 }
 
 bool Checkpointer::has_reached_tail_bound() const {

@@ -318,6 +318,7 @@ pb::RangeReport Range::make_report() const {
   const Duration stall_duration = std::max(parts_->log.get_stall_duration(), parts_->log_space.get_stall_duration());
   report.set_stalled_ms(stall_duration / 1ms);
   if (stall_duration > 250ms) report.set_stall_reason(parts_->log.get_stall_reason());
+  report.set_coding_policy_version(parts_->checkpoint_store.get_coding_policy().version());
   report.set_request_count(parts_->request_count);
   report.set_written_bytes(parts_->written_bytes);
   report.set_higher_key_share(parts_->key_sampler.compute_higher_key_share());

@@ -65,6 +65,7 @@ class RangeReplay {
       for (const pb::Segment& segment : reference.segments()) add_checkpoint_segment(segment, /*is_needed=*/true);
     }
     read_closed_buckets();
+    range_.coding_policy = store_.get_coding_policy();
     const std::vector<const pb::Segment*> segments = list_primary_segments();
     for (const pb::Segment* segment : segments) {
       add_drives(*segment);

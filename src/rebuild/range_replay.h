@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/coding_policy.h"
 #include "protocol/object.pb.h"
 #include "rebuild/root_finder.h"
 
@@ -21,6 +22,7 @@ struct RebuiltRange {
   size_t missing_replica_count = 0;
   std::set<SegmentId> primary_checkpoint_ids;  // The checkpoint segments that it lists as their primary.
   std::set<SegmentId> shared_checkpoint_ids;   // Those of other primaries that hold its manifests or index blocks.
+  pb::CodingPolicy coding_policy;
 };
 
 // Finds the ranges, then opens their checkpoints and replays their logs as the next owners will. It writes nothing.

@@ -65,6 +65,8 @@ class RebuildAttempt {
     pb::ClusterRecord cluster;
     cluster.set_cluster_id(report_.cluster_id);
     raise_cluster_version(cluster, cluster_version_);
+    for (const RebuiltRange& range : ranges_) keep_newer_policy(coding_policy_, range.coding_policy);
+    if (coding_policy_.version() > 0) *cluster.mutable_coding_policy() = coding_policy_;
     cluster.set_rebuild_id(environment_.runtime.generate_random() | 1);
     cluster.set_rebuild_epoch(ranges_.front().root.epoch());
     cluster.set_rebuild_sequence(ranges_.front().root.sequence());
@@ -118,6 +120,7 @@ class RebuildAttempt {
     ZS_CO_ASSIGN(const CoordinatorEntry entry, co_await environment_.coordinator.read_key(kClusterKey));
     ZS_CO_ASSIGN(pb::ClusterRecord cluster, decode_cluster_record(entry.value));
     cluster_version_ = get_announced_version(cluster);
+    coding_policy_ = cluster.coding_policy();
     if (entry.revision == 0) {
       ZS_CO_TRY(co_await wait_for_targets());
       ZS_CO_ASSIGN(const uint64_t cluster_id, find_cluster_id(survey_));
@@ -356,6 +359,7 @@ class RebuildAttempt {
   const RebuildOptions options_;
   int64_t halt_revision_ = 0;
   ClusterVersion cluster_version_;  // The highest in etcd and on the drives.
+  pb::CodingPolicy coding_policy_;  // Likewise.
   TimePoint target_deadline_;
   DriveSurvey survey_;
   std::vector<CoordinatorEntry> old_roots_;

@@ -4,6 +4,7 @@
 #include "drive/zoned_drive.h"
 #include "gateway/gateway_node.h"
 #include "protocol/cluster_version.h"
+#include "protocol/coding_policy.h"
 #include "simulation/environment/process.h"
 #include "simulation/environment/random.h"
 #include "target/target_config.h"
@@ -12,6 +13,7 @@ namespace zonestore::simulation {
 
 struct ClusterConfig {
   uint32_t cluster_version = kMaxClusterVersion;  // At the start.
+  CodingPolicy coding_policy{};                   // At the start. It need not leave spare failure domains.
   size_t controller_count = 1;
   size_t gateway_count = 2;
   size_t gateway_thread_count = 1;

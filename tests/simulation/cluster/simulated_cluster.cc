@@ -53,8 +53,9 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, const ClusterConfig& co
     for (size_t index = 0; index < nodes.size(); ++index)
       nodes[index]->failure_domain = index % config.failure_domain_count;
   }
-  ZS_CHECK(coordinator_store_.commit_transaction(make_cluster_creation(
-      simulator.get_random().draw_bits() | 1, simulator.get_random().draw_bits(), {.number = config.cluster_version})));
+  ZS_CHECK(coordinator_store_.commit_transaction(
+      make_cluster_creation(simulator.get_random().draw_bits() | 1, simulator.get_random().draw_bits(),
+                            {.number = config.cluster_version}, config.coding_policy)));
   client_process_.start_process();
   for (Node& node : nodes_) {
     std::optional<CpuModel> cpu = config.cpu;

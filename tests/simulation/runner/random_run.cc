@@ -42,7 +42,7 @@ struct RunConfig {
 void enable_coding(Random& random, RunConfig& config) {
   ClusterConfig& cluster = config.cluster;
   const CodingPolicy policy = random.draw_value<CodingPolicy>({{2, 2}, {4, 2}, {3, 3}});
-  cluster.gateway.maintenance.coding_policy = policy;
+  cluster.coding_policy = policy;
   cluster.failure_domain_count =
       std::max<size_t>(5, policy.data_count + policy.parity_count + random.draw_integer(0, 2));
   cluster.target_count = cluster.failure_domain_count + random.draw_value({0, 0, 2});
