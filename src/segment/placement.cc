@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/probe.h"
+#include "segment/member_sets.h"
 
 namespace zonestore {
 namespace {
@@ -49,6 +50,10 @@ constexpr double kMaxShareRatio = 1.7;
 // The same for the weight of an assigned triple. It is lower, because an empty target also gains assigned triples.
 constexpr double kMaxAssignmentWeightRatio = 1.3;
 constexpr double kAssignmentCountCorrection = 24;
+// An empty target gets at most this multiple of its share of new members.
+constexpr int kComparedSetCount = 4;
+// A lost member of one set is replaced on this many targets. With one, a busy destination would block the set's repair.
+constexpr size_t kSubstituteCount = 3;
 
 // Returns a value in (0, 1].
 double draw_uniform(Runtime& runtime) {
@@ -74,17 +79,38 @@ bool has_enough_domains(const auto& candidates, std::optional<uint32_t> ignored_
   return false;
 }
 
+// GC frees a zone on a preferred target right after it takes one, so only such a target may lend it.
+pb::ZoneClass get_required_class(const PlacementHint& hint, uint32_t target_id) {
+  const bool is_preferred = std::ranges::count(hint.preferred_targets, target_id) > 0;
+  return is_preferred ? hint.zone_class : std::max(hint.zone_class, pb::ZONE_CLASS_OVERFLOW);
+}
+
+// Returns up to `member_count` candidates in different failure domains: the preferred ones, and then those of the set.
+template <typename Candidate>
+std::vector<Candidate> select_member_set(const std::vector<Candidate>& candidates,
+                                         std::span<const uint32_t> preferred_ids, uint64_t seed, size_t member_count) {
+  std::vector<std::tuple<bool, double, size_t>> ranks;
+  ranks.reserve(candidates.size());
+  for (const Candidate& candidate : candidates) {
+    ranks.emplace_back(std::ranges::count(preferred_ids, candidate.target_id) == 0,
+                       compute_set_rank(seed, candidate.target_id, candidate.total_zone_count), ranks.size());
+  }
+  std::ranges::sort(ranks);
+  std::vector<Candidate> members;
+  for (const size_t index : std::views::elements<2>(ranks)) {
+    if (members.size() == member_count) break;
+    if (!contains_domain(members, candidates[index].domain_index)) members.push_back(candidates[index]);
+  }
+  return members;
+}
+
 // Removes the targets that would refuse or lend the zone, fullest first, and then the avoided ones, as long as three
 // failure domains remain.
 void remove_avoided_targets(auto& candidates, const PlacementHint& hint, const TargetMonitor& targets) {
   std::vector<std::tuple<bool, uint32_t, uint32_t>> full_targets;
   for (const auto& candidate : candidates) {
     const uint32_t target_id = candidate.target_id;
-    // GC frees a zone on a preferred target right after it takes one.
-    const bool is_preferred = std::ranges::count(hint.preferred_targets, target_id) > 0;
-    if (targets.has_zone(target_id,
-                         is_preferred ? hint.zone_class : std::max(hint.zone_class, pb::ZONE_CLASS_OVERFLOW)))
-      continue;
+    if (targets.has_zone(target_id, get_required_class(hint, target_id))) continue;
     full_targets.emplace_back(targets.has_zone(target_id, hint.zone_class), candidate.free_zone_count, target_id);
   }
   std::ranges::sort(full_targets);
@@ -158,21 +184,33 @@ Result<TargetTriple> Placement::choose_targets(PlacementState& state, const Plac
   return triple;
 }
 
-Result<TargetIds> Placement::choose_members(const PlacementHint& hint) {
+Result<TargetIds> Placement::choose_members(PlacementState& state, const PlacementHint& hint) {
   const uint32_t member_count = hint.coding.value().data_count() + hint.coding.value().parity_count();
-  const auto get_weight = [&](const TargetInfo& target) {
-    return std::ranges::count(hint.avoided_targets, target.target_id) > 0 ? 0
-                                                                          : get_member_weight(target, hint.zone_class);
-  };
-  TargetIds target_ids;
-  while (target_ids.size() < member_count) {
-    const std::optional<uint32_t> target_id = choose_replacement(target_ids, get_weight);
-    if (!target_id) {
+  Candidates candidates = list_candidates(state);
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    return std::ranges::count(hint.avoided_targets, candidate.target_id) > 0 ||
+           !accepts_member(*view_.find_target(candidate.target_id), get_required_class(hint, candidate.target_id));
+  });
+  Candidates best;
+  double best_weight = 0;
+  for (int count = 0; count < kComparedSetCount; ++count) {
+    const uint64_t seed = runtime_.generate_random() %
+                          get_member_set_count(std::max<size_t>(members_.size(), member_count), member_count);
+    Candidates members = select_member_set(candidates, hint.preferred_targets, seed, member_count);
+    if (members.size() < member_count) {
       return make_error(ErrorCode::kNoSpace, "domain_count={} with a free zone is below member_count={}",
-                        target_ids.size(), member_count);
+                        members.size(), member_count);
     }
-    target_ids.push_back(*target_id);
-    // Emptier targets are drawn first, and would otherwise get the data members, which serve all reads.
+    double weight = 0;
+    for (const Candidate& member : members) weight += member.fair_stride / member.stride;
+    if (weight <= best_weight) continue;
+    best = std::move(members);
+    best_weight = weight;
+  }
+  // The data members serve all reads.
+  TargetIds target_ids;
+  for (const Candidate& member : best) {
+    target_ids.push_back(member.target_id);
     std::swap(target_ids.back(), target_ids[runtime_.generate_random() % target_ids.size()]);
   }
   return target_ids;
@@ -181,30 +219,37 @@ Result<TargetIds> Placement::choose_members(const PlacementHint& hint) {
 size_t Placement::count_member_domains(pb::ZoneClass zone_class) const {
   std::set<std::string_view> domains;
   for (const auto& [target_id, target] : view_.get_targets()) {
-    if (is_usable(target) && get_member_weight(target, zone_class) > 0) domains.insert(target.failure_domain);
+    if (is_usable(target) && accepts_member(target, zone_class)) domains.insert(target.failure_domain);
   }
   return domains.size();
-}
-
-double Placement::get_member_weight(const TargetInfo& target, pb::ZoneClass zone_class) const {
-  return targets_.has_zone(target.target_id, zone_class) ? targets_.get_usable_zone_count(target) : 0;
 }
 
 std::optional<uint32_t> Placement::choose_replacement(std::span<const uint32_t> kept_target_ids,
                                                       WeightFunction get_weight) {
   std::vector<std::string_view> kept_domains;
+  uint64_t seed = 0;
   for (const uint32_t target_id : kept_target_ids) {
     const TargetInfo* target = view_.find_target(target_id);
     if (target == nullptr) return std::nullopt;
     kept_domains.push_back(target->failure_domain);
+    seed += XXH3_64bits(&target_id, sizeof(target_id));
+  }
+  std::vector<std::pair<const TargetInfo*, double>> weights;
+  for (const auto& [target_id, target] : view_.get_targets()) {
+    if (!is_usable(target) || std::ranges::count(kept_domains, target.failure_domain) > 0) continue;
+    if (const double weight = get_weight(target); weight > 0) weights.emplace_back(&target, weight);
+  }
+  if (kept_target_ids.size() >= kReplicaCount && weights.size() > kSubstituteCount) {
+    std::ranges::partial_sort(weights, weights.begin() + kSubstituteCount, {}, [&](const auto& entry) {
+      return compute_set_rank(seed, entry.first->target_id, entry.first->total_zone_count);
+    });
+    weights.resize(kSubstituteCount);
   }
   std::optional<uint32_t> chosen_id;
   double total_weight = 0;
-  for (const auto& [target_id, target] : view_.get_targets()) {
-    if (!is_usable(target) || std::ranges::count(kept_domains, target.failure_domain) > 0) continue;
-    const double weight = get_weight(target);
+  for (const auto& [target, weight] : weights) {
     total_weight += weight;
-    if (weight > 0 && draw_uniform(runtime_) * total_weight <= weight) chosen_id = target_id;
+    if (draw_uniform(runtime_) * total_weight <= weight) chosen_id = target->target_id;
   }
   return chosen_id;
 }

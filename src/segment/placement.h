@@ -63,7 +63,8 @@ struct PlacementHint {
   std::optional<uint32_t> deferred_target_id;
   // If false, a preferred target that is full or avoided causes kNoSpace.
   bool allows_substitutes = true;
-  // Asks for the members of a coded segment. Only the zone class and the avoided targets then apply, strictly.
+  // Asks for the members of a coded segment. The zone class and the avoided targets then apply strictly, and only a
+  // preferred target may be below the floor of ZONE_CLASS_OVERFLOW.
   std::optional<pb::Coding> coding;
 };
 
@@ -91,15 +92,16 @@ class Placement {
   // Errors: kUnavailable if fewer than three failure domains are usable.
   Result<TargetTriple> choose_targets(PlacementState& state, const PlacementHint& hint = {});
 
-  // Draws a target for each member of `hint.coding`, in proportion to its free zones. The order is that of the member
-  // indexes. Errors: kNoSpace.
-  Result<TargetIds> choose_members(const PlacementHint& hint);
+  // Chooses a target for each member of `hint.coding`: the emptiest of a few random sets. See member_sets.h. The order
+  // is that of the member indexes. Errors: kNoSpace.
+  Result<TargetIds> choose_members(PlacementState& state, const PlacementHint& hint);
   // The most members that choose_members() can place.
   size_t count_member_domains(pb::ZoneClass zone_class) const;
 
   using WeightFunction = absl::FunctionRef<double(const TargetInfo&)>;
   // Draws a target outside the failure domains of `kept_target_ids`, in proportion to its weight. Returns nothing if
-  // all weights are 0, or the failure domain of a kept target is unknown.
+  // all weights are 0, or the failure domain of a kept target is unknown. The members of a coded segment have few
+  // possible results, which keeps its set of targets bounded.
   std::optional<uint32_t> choose_replacement(std::span<const uint32_t> kept_target_ids, WeightFunction get_weight);
 
   // The first calls make the range keep to the triples on which earlier epochs left it many segments.
@@ -132,7 +134,9 @@ class Placement {
   bool is_usable(const TargetInfo& target) const {
     return is_writable(target) && !targets_.is_suspected(target.target_id);
   }
-  double get_member_weight(const TargetInfo& target, pb::ZoneClass zone_class) const;
+  bool accepts_member(const TargetInfo& target, pb::ZoneClass zone_class) const {
+    return targets_.has_zone(target.target_id, zone_class) && targets_.get_usable_zone_count(target) > 0;
+  }
   void refresh_members();
   const std::vector<TargetTriple>& get_layer(uint64_t layer_seed);
   Candidates list_candidates(PlacementState& state);

@@ -137,7 +137,7 @@ void SegmentAllocator::discard_replica(const pb::Replica& replica) {
 }
 
 Result<TargetIds> SegmentAllocator::choose_targets(const PlacementHint& hint) {
-  if (hint.coding) return services_.placement.choose_members(hint);
+  if (hint.coding) return services_.placement.choose_members(placement_state_, hint);
   ZS_ASSIGN(const TargetTriple triple, services_.placement.choose_targets(placement_state_, hint));
   return TargetIds(triple.begin(), triple.end());
 }
