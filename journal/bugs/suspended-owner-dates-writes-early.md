@@ -41,3 +41,5 @@ On one host that is every write; the cost on several was not measured. With `ben
 
 **Tests.** `SuspendedOwnerTest`, `SharedHostTest`, `ForwardedWriteTest`, `SixDomainClockSkewTest`, `ClockSkewTest.TargetWhoseClockIsAheadDoesNotPostponeTheExpiry` and `LateMutationTest.OwnerNoticesItsIsolationWhileAWriteAwaitsTheTime`.
 No real host was suspended.
+
+**Since 0.4.0** the [replies to the log round](../time-in-replies.md) replace the query.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/controller_methods.h"
+#include "protocol/range_call.h"
 
 namespace zonestore {
 namespace {
@@ -10,8 +11,6 @@ namespace {
 // One of them may share the suspended host, or have a clock that is ahead.
 constexpr size_t kAgreeingDomainCount = 2;
 constexpr size_t kQueriedDomainCount = 3;
-// The resolution of the date that a mutation carries.
-constexpr Duration kTimeResolution = 1s;
 constexpr Duration kHedgeDelay = 50ms;
 constexpr Duration kQueryTimeout = 2s;
 // Gateway threads have connections to targets on the append lane anyway.
@@ -83,7 +82,7 @@ Task<uint32_t> ClockCheck::query_targets() {
     pending_ids.erase(target_id);
     if (!reply || !answered_domains.insert(std::move(failure_domain)).second) co_return;
     const int64_t time_ms = reply->message.unix_time_ms();
-    if ((time_ms - runtime.get_unix_time_ms()) * 1ms >= kTimeResolution) later_times_ms.push_back(time_ms);
+    if ((time_ms - runtime.get_unix_time_ms()) * 1ms >= kDateResolution) later_times_ms.push_back(time_ms);
     answered.notify_all();
   };
   TaskScope scope;
@@ -91,7 +90,7 @@ Task<uint32_t> ClockCheck::query_targets() {
     size_t queried_count = kQueriedDomainCount;
     if (later_times_ms.size() >= kAgreeingDomainCount) {
       // A time that the reference time does not confirm must be shown not to exceed the median.
-      if ((std::ranges::min(later_times_ms) - runtime.get_max_unix_time_ms()) * 1ms < kTimeResolution) break;
+      if ((std::ranges::min(later_times_ms) - runtime.get_max_unix_time_ms()) * 1ms < kDateResolution) break;
       queried_count = count_up_domains(view_);
       if (2 * later_times_ms.size() >= queried_count) break;
     }

@@ -9,6 +9,9 @@ namespace zonestore {
 
 // Confirms the time of a write by the clocks of targets. A suspension stops all clocks of this host, and possibly the
 // client's, so only the reply to a query that follows the request reveals it.
+//
+// Normally the replies to the write's own log round are that evidence, and no query is sent. If they do not confirm the
+// date, the sender queries, and has the owner correct the date before the client gets its response.
 class ClockCheck {
  public:
   ClockCheck(NodeEnvironment environment, ClusterView& view, Incarnation& incarnation)
@@ -22,6 +25,10 @@ class ClockCheck {
   // Returns a Unix time that the median of the failure domains has reached, or 0 if two were not ahead of the local
   // clock.
   uint32_t get_answer_s() const { return answer_s_; }
+  // Whether a query must precede each write: while this host's clock is behind, or owners cannot confirm dates.
+  bool must_precede_writes() const {
+    return answer_s_ != 0 || !is_feature_enabled(view_.get_cluster_version(), Feature::kTargetTimes);
+  }
 
  private:
   Task<> run_queries();

@@ -83,6 +83,8 @@ class RangeClient {
   // Errors: kOverloaded, only if `may_refuse`; kUnavailable if the key's owner changes or `deadline` passes.
   Task<Result<void>> wait_for_turn(Attempt& attempt, uint64_t write_id, TimePoint deadline,
                                    absl::FunctionRef<bool()> may_refuse);
+  // Requires: `call` has succeeded. Errors: kUnknownOutcome.
+  Task<Result<void>> correct_date(RangeCall call);
   Result<void> stamp_request(Attempt& attempt, const RangeCall& call);
   void forward_call(const Attempt& attempt, const RangeCall& call, bool has_origin, RpcCall& rpc) const;
   // Returns whether the reply may still come.

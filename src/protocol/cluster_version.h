@@ -22,6 +22,8 @@ enum class Feature : uint8_t {
   kRehearsals,
   kCodedSegments,
   kFollowing,
+  kTargetTimes,
+  kRelayedAppends,
 };
 
 constexpr uint32_t get_required_version(Feature feature) {
@@ -33,6 +35,8 @@ constexpr uint32_t get_required_version(Feature feature) {
     case Feature::kRehearsals:
     case Feature::kCodedSegments:
     case Feature::kFollowing:
+    case Feature::kTargetTimes:
+    case Feature::kRelayedAppends:
       return 2;
   }
 }

@@ -1,6 +1,7 @@
 // The requests to the owner of a key. Writes have a fixed layout; range.proto has the others.
 #pragma once
 
+#include <chrono>
 #include <span>
 #include <string>
 
@@ -12,6 +13,8 @@
 namespace zonestore {
 
 inline constexpr size_t kMaxChunksPerRequest = 12;
+// Of the date that a mutation carries, and so the amount by which a write may be dated early.
+inline constexpr std::chrono::seconds kDateResolution{1};
 
 struct BodyDigests {
   Md5Digest md5;  // Required, except for an append.
@@ -68,7 +71,8 @@ struct WriteResponse {
   bool is_possible_retry = false;
   bool is_possible_replay = false;    // Stands for kPossiblyLate in the reply to kExecuteRequest.
   bool lacks_requested_hold = false;  // The append has changed nothing, so it has not set its legal hold either.
-  std::array<char, 5> reserved{};
+  bool is_date_unconfirmed = false;   // See ClockCheck.
+  std::array<char, 4> reserved{};
 };
 
 // Refers to a request of either kind, and to the response that its success fills in.
@@ -82,6 +86,16 @@ struct RangeCall {
   }
   size_t get_payload_size() const { return write != nullptr ? write->payload.size() : 0; }
   uint32_t get_received_s() const { return write != nullptr ? write->received_s : request->received_s(); }
+  bool is_date_unconfirmed() const {
+    return write != nullptr ? write_response->is_date_unconfirmed : response->is_date_unconfirmed();
+  }
+  void report_unconfirmed_date() const {
+    if (write != nullptr) {
+      write_response->is_date_unconfirmed = true;
+    } else {
+      response->set_is_date_unconfirmed(true);
+    }
+  }
   bool is_query() const {
     return request != nullptr && (request->has_read() || request->has_list() || request->has_list_parts_of_upload() ||
                                   request->has_list_parts_of_version());

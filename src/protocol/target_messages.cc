@@ -136,15 +136,20 @@ Result<void> AppendRecordsRequest::decode(Buffer bytes) {
 }
 
 Buffer SpaceResponse::encode() const {
-  return encode_fields(SpaceCounts{space.free_zone_count(), space.total_zone_count(), space.write_latency_ms(),
-                                   space.slow_free_zone_count(), space.full_drive_mask()},
-                       std::span(space.slow_drive_ids().data(), space.slow_drive_ids_size()));
+  const SpaceCounts counts{space.free_zone_count(), space.total_zone_count(), space.write_latency_ms(),
+                           space.slow_free_zone_count(), space.full_drive_mask()};
+  const std::span slow_drive_ids(space.slow_drive_ids().data(), space.slow_drive_ids_size());
+  return unix_time_ms == 0 ? encode_fields(counts, slow_drive_ids)
+                           : encode_fields(counts, slow_drive_ids, unix_time_ms);
 }
 
 Result<void> SpaceResponse::decode(Buffer bytes) {
   SpaceCounts counts;
   std::vector<uint64_t> slow_drive_ids;
-  ZS_TRY(FieldDecoder(std::move(bytes)).load_fields("SpaceResponse", counts, slow_drive_ids));
+  FieldDecoder decoder(std::move(bytes));
+  if (!decoder.load_first_fields(counts, slow_drive_ids))
+    return make_error(ErrorCode::kCorruption, "malformed SpaceResponse");
+  if (!decoder.is_at_end()) ZS_TRY(decoder.load_fields("SpaceResponse", unix_time_ms));
   space.set_free_zone_count(counts.free_zone_count);
   space.set_total_zone_count(counts.total_zone_count);
   space.set_write_latency_ms(counts.write_latency_ms);

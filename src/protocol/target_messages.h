@@ -90,6 +90,8 @@ struct SpaceResponse {
   Result<void> decode(Buffer bytes);
 
   pb::TargetSpace space;
+  int64_t unix_time_ms =
+      0;  // The target's clock. It is encoded only if it is not 0, which needs Feature::kTargetTimes.
 };
 
 // Reads whole records. The reply's payload is the payloads of the present records, concatenated in request order.

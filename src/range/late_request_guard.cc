@@ -49,7 +49,10 @@ Change classify_change(const RangeCall& call, const MutationPlan& plan) {
   const pb::LogRecord& message = plan.writes[*index].record.get_message();
   if (message.has_put_object()) return Change::kCreation;
   if (message.has_remove_object()) return Change::kDeletion;
-  if (call.write == nullptr) return call.request->has_record_moved_size() ? Change::kBookkeeping : Change::kAttributes;
+  if (call.write == nullptr) {
+    const bool is_bookkeeping = call.request->has_record_moved_size() || call.request->has_correct_date();
+    return is_bookkeeping ? Change::kBookkeeping : Change::kAttributes;
+  }
   return call.write_response->is_possible_retry ? Change::kRepeatedAppend : Change::kAppend;
 }
 

@@ -57,6 +57,7 @@ class MutationPlanner {
     if (request.has_restore_kept()) return plan_restore(request.restore_kept());
     if (request.has_set_tags() || request.has_set_legal_hold() || request.has_record_moved_size())
       return plan_attribute_change(request);
+    if (request.has_correct_date()) return plan_date_correction(request.correct_date());
     if (request.has_record_bucket()) return plan_record_bucket(request.record_bucket());
     return make_error(ErrorCode::kNotImplemented, "unknown range operation={}",
                       static_cast<int>(request.operation_case()));
@@ -160,7 +161,12 @@ class MutationPlanner {
     if (write.is_append && current_ && write.append_offset < current_->size) {
       return_unchanged_object(write, *current_, response);
       response.is_possible_retry = true;
-      if (is_retry_confirmation(write)) record_signing_time(*current_, write.signed_s);
+      if (is_retry_confirmation(write)) {
+        record_signing_time(*current_, write.signed_s);
+      } else if (may_repeat_uncorrected_append(write, *current_)) {
+        ZS_PROBE("write.retry_redated");
+        response.object = update_date(*current_);
+      }
       return {};
     }
     ZS_TRY(check_write_conditions(write));
@@ -168,6 +174,20 @@ class MutationPlanner {
     if (!current_ && write.forbids_recreation && prevents_recreation(state_.deleted_ms.value_or(0), min_now_ms_))
       return make_recreation_error();
     return {};
+  }
+
+  // The first attempt of the object's last append may have committed with an early date, and lost its response.
+  bool may_repeat_uncorrected_append(const WriteRequest& write, const ObjectFields& current) const {
+    return is_feature_enabled(cluster_version_, Feature::kTargetTimes) &&
+           current.modified_ms < context_.confirmation_start_ms &&
+           (write.step == WriteStep::kBeginBody || write.append_offset + write.payload.size() == current.size);
+  }
+
+  ObjectFields update_date(ObjectFields object) {
+    if (std::chrono::milliseconds(now_ms_ - object.modified_ms) < kDateResolution) return object;
+    set_modification_time(object);
+    add_record().updated_object = object;
+    return object;
   }
 
   // An earlier retry of a first append may still be delayed, and no later append may follow.
@@ -475,6 +495,18 @@ class MutationPlanner {
     if (request.has_set_tags()) *attributes.mutable_tags() = request.set_tags().tags();
     if (request.has_record_moved_size() && !attributes.has_moved_size()) attributes.set_moved_size(current_->size);
     get_last_message().set_set_attributes(attributes.SerializeAsString());
+    return {};
+  }
+
+  Result<void> plan_date_correction(uint64_t version) {
+    if (current_ && current_->version == version) {
+      update_date(*current_);
+      return {};
+    }
+    ZS_ASSIGN(std::optional<pb::UploadInfo> upload, index_.find_upload(key_, {.version = version}));
+    if (!upload || upload->kind() != pb::UPLOAD_KIND_MULTIPART || upload->created_ms() >= now_ms_) return {};
+    upload->set_created_ms(now_ms_);
+    *get_last_message().mutable_put_upload() = *std::move(upload);
     return {};
   }
 

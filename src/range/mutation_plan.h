@@ -26,6 +26,7 @@ struct MutationContext {
   int64_t uncommitted_modified_ms = 0;  // Of `uncommitted_version`.
   ClusterVersion cluster_version = kNewClusterVersion;  // Of the range.
   KeepPolicy keep_policy{};
+  int64_t confirmation_start_ms = 0;  // The sender of a write with an earlier date may have failed to correct it.
 };
 
 // Validates a mutation of one key against the committed state. Fills in the empty `plan`, and the response that `call`

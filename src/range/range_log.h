@@ -64,6 +64,10 @@ class RangeLog {
   void attach_to_last_record(KeyLocks::Lock lock, Waiter& waiter);
   // Requires: the record has committed, or the log has stopped. Errors: kUnknownOutcome.
   Result<void> check_commit(uint64_t lsn) const;
+  // Whether the clocks of targets have shown that this host's time was not behind when it dated that committed record.
+  bool is_date_confirmed(uint64_t lsn) const { return lsn > last_unconfirmed_lsn_; }
+  // The Unix time at which the log started, or at which it last failed to confirm a date.
+  int64_t get_confirmation_start_ms() const { return confirmation_start_ms_; }
   Task<Result<void>> wait_for_commit(uint64_t lsn);
   Task<Result<void>> commit_records(std::vector<LogWrite> writes);
   void reject_new_records() { is_accepting_ = false; }
@@ -89,6 +93,7 @@ class RangeLog {
     std::optional<RecordLocation> durable_location;
     AgeClass age_class = AgeClass::kAny;
     uint64_t preceding_index_bytes = 0;
+    Duration clock_offset{};  // The Unix time minus the monotonic time, when it was dated.
     Condition committed;
   };
 
@@ -109,6 +114,7 @@ class RangeLog {
     uint64_t request_count = 0;
     TimePoint start_time;
     std::array<bool, kReplicaCount> has_reply{};
+    std::array<int64_t, kReplicaCount> target_times_ms{};  // 0 if unknown.
     bool has_failed = false;
     std::array<TargetMonitor::Call<SpaceResponse>, kReplicaCount> calls;
   };
@@ -124,6 +130,7 @@ class RangeLog {
   void send_round(Round& round, const BufferChain& payload);
   void handle_reply(Round& round, int replica_index);
   void complete_round(const Round& round);
+  void check_date(const Entry& entry, const Round& round);
   void commit_durable_prefix();
   void resend_records(const WritableSegment& segment);
   std::optional<TimePoint> get_hedge_deadline() const;
@@ -146,6 +153,8 @@ class RangeLog {
   uint64_t committed_lsn_ = 0;
   uint64_t reported_lsn_ = 0;  // The highest that a record reports as committed.
   uint64_t last_key_lsn_ = 0;  // Of the last record with a key.
+  uint64_t last_unconfirmed_lsn_ = 0;
+  int64_t confirmation_start_ms_ = 0;
   uint64_t index_bytes_ = 0;
   uint64_t next_send_lsn_ = 1;  // Every lower LSN is durable or in a timely round.
   std::deque<Entry> entries_;   // From committed_lsn_ + 1.

@@ -24,7 +24,10 @@ void RangeOperation::release_lock_and_admission() {
 
 void RangeOperation::run_callback() {
   unlink();
-  if (last_lsn_ != 0) status_ = executor_->log_.check_commit(last_lsn_);
+  if (last_lsn_ != 0) {
+    status_ = executor_->log_.check_commit(last_lsn_);
+    if (!executor_->log_.is_date_confirmed(last_lsn_)) call_.report_unconfirmed_date();
+  }
   on_end_();
 }
 

@@ -7,7 +7,7 @@ namespace {
 // A DELETE is delayed on its way through `forwarder`, while its client continues through `owner`.
 class LateMutationTest : public ScenarioTest {
  protected:
-  LateMutationTest() {
+  explicit LateMutationTest(const ClusterConfig& config = {}) : ScenarioTest(config) {
     append_chunks(1);
     simulator.run_for(2s);
     owner = &get_gateway(/*is_owner=*/true);
@@ -124,7 +124,13 @@ TEST_F(LateMutationTest, GatewayNoticesItsIsolationWhileItForwardsAPut) {
   expect_no_effect();
 }
 
-TEST_F(LateMutationTest, OwnerNoticesItsIsolationWhileAWriteAwaitsTheTime) {
+// At this version a query of the time precedes each write.
+class FirstVersionLateMutationTest : public LateMutationTest {
+ protected:
+  FirstVersionLateMutationTest() : LateMutationTest({.cluster_version = kMinClusterVersion}) {}
+};
+
+TEST_F(FirstVersionLateMutationTest, OwnerNoticesItsIsolationWhileAWriteAwaitsTheTime) {
   hold_put_in_isolation(owner);
   set_all_links(owner, LinkState::kConnected);
   expect_no_effect();

@@ -1,3 +1,4 @@
+#include "protocol/controller_methods.h"
 #include "simulation/tests/scenario_fixture.h"
 
 namespace zonestore::simulation {
@@ -9,56 +10,84 @@ constexpr Duration kSuspension = 30s;
 constexpr Duration kMinExpiryAge = kDayLength - 2s;
 
 // The owner's host is suspended, which stops both of its clocks, while no controller can move its range.
-class SuspendedOwnerTest : public ScenarioTest {
+class SuspensionTest : public ScenarioTest {
  protected:
-  explicit SuspendedOwnerTest(bool gateways_share_host = false)
-      : ScenarioTest({.gateways_share_host = gateways_share_host,
+  SuspensionTest(uint32_t cluster_version, bool gateways_share_host)
+      : ScenarioTest({.cluster_version = cluster_version,
+                      .gateways_share_host = gateways_share_host,
                       .gateway{.maintenance{.lifecycle{.interval = 1s, .day_length = kDayLength}}}}) {
     min_expiry_age = kMinExpiryAge - kSuspension;
     EXPECT_TRUE(run_task(client.enable_expiry(kMainBucket)));
     append_chunks(1);
     simulator.run_for(2s);
+    owner = &get_gateway(/*is_owner=*/true);
+    forwarder = &get_gateway(/*is_owner=*/false);
   }
 
-  // Returns the outcome of a GET just before the object is due.
-  Outcome put_after_suspension_and_get(bool is_sent_to_owner, bool suspends_both_gateways = false) {
-    std::vector<Process*> suspended{&get_gateway(/*is_owner=*/true).process};
-    if (suspends_both_gateways) suspended.push_back(&get_gateway(/*is_owner=*/false).process);
-    Node& receiver = get_gateway(is_sent_to_owner);
+  void suspend_gateways(const std::vector<Node*>& gateways) {
     for (Node* controller : cluster.get_nodes(Role::kController)) controller->process.crash_process();
     simulator.run_for(1s);
-    for (Process* process : suspended) {
-      process->stop_clock();
-      process->pause_process();
+    for (Node* gateway : gateways) {
+      gateway->process.stop_clock();
+      gateway->process.pause_process();
     }
     simulator.run_for(kSuspension);
-    for (Process* process : suspended) {
-      process->set_wall_clock_offset(-kSuspension);
-      process->restart_clock();
-      process->resume_process();
+    for (Node* gateway : gateways) {
+      gateway->process.set_wall_clock_offset(-kSuspension);
+      gateway->process.restart_clock();
+      gateway->process.resume_process();
     }
-
-    const uint64_t id = client.allocate_id();
-    Request request{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 100)};
-    request.tags = {.id = id, .matches_expiry_rule = true};
-    run_task(retry_until_definite("put an object", 10s,
-                                  [&] { return client.execute_request(trip, request, {.gateway = &receiver}); }));
-    for (Process* process : suspended) process->set_wall_clock_offset(0s);
-    for (Node* controller : cluster.get_nodes(Role::kController)) controller->process.start_process();
-    simulator.run_for(kMinExpiryAge);
-    const Outcome outcome = run_task(client.get_object(trip)).outcome;
-    simulator.run_for(10s);
-    EXPECT_EQ(run_task(client.get_object(trip)).outcome, Outcome::kNotFound);
-    return outcome;
   }
+
+  void end_faults() {
+    for (Node* gateway : {owner, forwarder}) gateway->process.set_wall_clock_offset(0s);
+    for (Node* controller : cluster.get_nodes(Role::kController)) controller->process.start_process();
+  }
+
+  Request make_expiring_request(RequestKind kind) {
+    const uint64_t id = client.allocate_id();
+    return {.kind = kind, .writer_id = id, .body = make_body(id, 100), .tags = {.id = id, .matches_expiry_rule = true}};
+  }
+
+  void send_request(const Request& request, Node* receiver) {
+    const Response response = run_task(retry_until_definite(
+        "write an object", 10s, [&] { return client.execute_request(object, request, {.gateway = receiver}); }));
+    EXPECT_EQ(response.outcome, Outcome::kSucceeded);
+  }
+
+  void expect_timely_expiry() {
+    simulator.run_for(kMinExpiryAge);
+    EXPECT_EQ(run_task(client.get_object(object)).outcome, Outcome::kSucceeded);
+    simulator.run_for(10s);
+    EXPECT_EQ(run_task(client.get_object(object)).outcome, Outcome::kNotFound);
+  }
+
+  void put_and_expect_timely_expiry(Node* receiver) {
+    send_request(make_expiring_request(RequestKind::kPut), receiver);
+    end_faults();
+    expect_timely_expiry();
+  }
+
+  const ObjectName object{kMainBucket, "object"};
+  Node* owner = nullptr;
+  Node* forwarder = nullptr;
 };
 
-TEST_F(SuspendedOwnerTest, ForwardedWriteDoesNotExpireEarly) {
-  EXPECT_EQ(put_after_suspension_and_get(/*is_sent_to_owner=*/false), Outcome::kSucceeded);
+class SuspendedOwnerTest : public SuspensionTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  explicit SuspendedOwnerTest(bool gateways_share_host = false) : SuspensionTest(GetParam(), gateways_share_host) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(ClusterVersions, SuspendedOwnerTest, testing::Values(kMinClusterVersion, kMaxClusterVersion));
+
+TEST_P(SuspendedOwnerTest, ForwardedWriteDoesNotExpireEarly) {
+  suspend_gateways({owner});
+  put_and_expect_timely_expiry(forwarder);
 }
 
-TEST_F(SuspendedOwnerTest, DirectWriteDoesNotExpireEarly) {
-  EXPECT_EQ(put_after_suspension_and_get(/*is_sent_to_owner=*/true), Outcome::kSucceeded);
+TEST_P(SuspendedOwnerTest, DirectWriteDoesNotExpireEarly) {
+  suspend_gateways({owner});
+  put_and_expect_timely_expiry(owner);
 }
 
 // The gateways have different addresses.
@@ -67,18 +96,53 @@ class SharedHostTest : public SuspendedOwnerTest {
   SharedHostTest() : SuspendedOwnerTest(/*gateways_share_host=*/true) {}
 };
 
-TEST_F(SharedHostTest, ForwardedWriteDoesNotExpireEarly) {
-  EXPECT_EQ(put_after_suspension_and_get(/*is_sent_to_owner=*/false, /*suspends_both_gateways=*/true),
-            Outcome::kSucceeded);
+INSTANTIATE_TEST_SUITE_P(ClusterVersions, SharedHostTest, testing::Values(kMinClusterVersion, kMaxClusterVersion));
+
+TEST_P(SharedHostTest, ForwardedWriteDoesNotExpireEarly) {
+  suspend_gateways({owner, forwarder});
+  put_and_expect_timely_expiry(forwarder);
 }
 
-TEST_F(SharedHostTest, SenderThatCannotConfirmTheTimeBecomesUnready) {
-  Node& forwarder = get_gateway(/*is_owner=*/false);
-  ASSERT_EQ(append_chunk({.gateway = &forwarder}).outcome, Outcome::kSucceeded);
+class ClockQueryTest : public SuspensionTest {
+ protected:
+  ClockQueryTest() : SuspensionTest(kMinClusterVersion, /*gateways_share_host=*/true) {}
+};
+
+TEST_F(ClockQueryTest, SenderThatCannotConfirmTheTimeBecomesUnready) {
+  ASSERT_EQ(append_chunk({.gateway = forwarder}).outcome, Outcome::kSucceeded);
   for (const Node* target : cluster.get_nodes(Role::kTarget))
-    cluster.get_network().set_link_state(forwarder.process, target->process, LinkState::kDropping);
-  EXPECT_EQ(append_chunk({.gateway = &forwarder}).outcome, Outcome::kNoEffect);
-  EXPECT_EQ(forwarder.gateway_threads.front()->get_object_service().get_unready_reason(), kIsolatedGatewayReason);
+    cluster.get_network().set_link_state(forwarder->process, target->process, LinkState::kDropping);
+  EXPECT_EQ(append_chunk({.gateway = forwarder}).outcome, Outcome::kNoEffect);
+  EXPECT_EQ(forwarder->gateway_threads.front()->get_object_service().get_unready_reason(), kIsolatedGatewayReason);
+}
+
+class DateCorrectionTest : public SuspensionTest {
+ protected:
+  DateCorrectionTest() : SuspensionTest(kMaxClusterVersion, /*gateways_share_host=*/true) {}
+};
+
+TEST_F(DateCorrectionTest, WriteWithRunningClocksQueriesNoTarget) {
+  int query_count = 0;
+  cluster.get_network().on_idempotent_request = [&](uint16_t method_id, Simulator::Action) {
+    query_count += method_id == kProbeNode.id ? 1 : 0;
+  };
+  append_chunks(20);
+  cluster.get_network().on_idempotent_request = nullptr;
+  EXPECT_EQ(query_count, 0);
+}
+
+TEST_F(DateCorrectionTest, RetryCorrectsTheDateIfTheSenderHasFailed) {
+  suspend_gateways({owner, forwarder});
+  simulator.run_for(1s);
+  const Request request = make_expiring_request(RequestKind::kAppend);
+  TaskScope scope;
+  start_task(scope, [&]() -> Task<> { co_await client.execute_request(object, request, {.gateway = forwarder}); });
+  run_until_probe("gateway.date_queried_after_write", [](Process& process) { process.pause_process(); });
+  forwarder->process.crash_process();
+  forwarder->process.start_process();
+  end_faults();
+  send_request(request, owner);
+  expect_timely_expiry();
 }
 
 using ForwardedWriteTest = ScenarioTest;

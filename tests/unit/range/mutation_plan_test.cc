@@ -176,6 +176,25 @@ TEST_F(MutationPlanTest, UploadIsDatedByItsStartButModifiedUntilItsCompletion) {
   EXPECT_EQ(commit_write(140'000, make_first_append(/*crc=*/1)).get_last_modified_s(), 140);
 }
 
+TEST_F(MutationPlanTest, DateCorrectionChangesOnlyTheNamedVersionOrUpload) {
+  pb::RangeRequest correction;
+  correction.set_correct_date(commit_write(120'000).version);
+  correction.set_received_s(150);
+  plan_request(120'000, correction);
+  ASSERT_EQ(plan.writes.size(), 1);
+  EXPECT_EQ(plan.writes[0].record.updated_object.value_or(ObjectFields()).modified_ms, 150'000);
+
+  ++context.first_lsn;
+  correction.set_correct_date(create_multipart(120'000).complete_multipart().multipart_id());
+  plan_request(120'000, correction);
+  ASSERT_EQ(plan.writes.size(), 1);
+  EXPECT_EQ(plan.writes[0].record.get_message().put_upload().created_ms(), 150'000);
+
+  correction.set_correct_date(correction.correct_date() + 1);
+  plan_request(120'000, correction);
+  EXPECT_TRUE(plan.writes.empty());
+}
+
 TEST_F(MutationPlanTest, UploadIsNotDatedBeforeAWriteThatOvertookIt) {
   const pb::RangeRequest completion = create_multipart(120'500);
   commit_write(125'000);

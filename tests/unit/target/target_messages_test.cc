@@ -42,6 +42,10 @@ TEST(TargetMessagesTest, SpaceResponseKeepsEveryField) {
   response.space.set_slow_free_zone_count(5);
   response.space.set_full_drive_mask(6);
   EXPECT_EQ(decode_copy(response).space.SerializeAsString(), response.space.SerializeAsString());
+  response.unix_time_ms = 7;
+  SpaceResponse decoded;
+  ASSERT_TRUE(decoded.decode(response.encode()));
+  EXPECT_EQ(decoded.unix_time_ms, 7);
 }
 
 TEST(TargetMessagesTest, ReadMergesOnlyConsecutiveRecords) {
