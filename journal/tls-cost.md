@@ -29,3 +29,18 @@ nothing: 961 and 1,084 µs before, 996 and 1,020 after. The gain does not depend
 Wrong guess: that OpenSSL 3.0's locks made a handshake cost 3 ms. The test machine's `openssl.cnf` prefers P-384, which OpenSSL 3.0
 computes with generic big numbers: two thirds of a handshake. X25519 takes 39 µs. The key exchange groups are the operator's policy, so
 ZoneStore does not override them.
+
+## The tail with TLS (0.4.0)
+
+TLS raised the p99 at 10,000 appends/s from 3 to 15 ms, although it adds only 28% to the CPU.
+
+The cause is the handshakes. In `fleet`, 2% of the appends follow a reconnect, in groups of 8 vehicles with 8 chunks each: 25 handshakes per second.
+With P-384, each side computes for milliseconds, and did so inside its event loop:
+
+- A gateway thread ran one handshake per iteration. Every request to one of its ranges, from any gateway, waited meanwhile.
+- The generator has the same TLS code, without a throttle. The 8 vehicles of a group belong to one thread, which stopped for all 8 handshakes, and that time
+  counts as the latency of every append that was due.
+
+Both now run the public-key steps on worker threads ([computation.h](../src/runtime/computation.h)), as do the connections between nodes. The workers have
+`SCHED_BATCH` and a nice value of 5 above the process's, so they keep the earlier quarter of a contended processor. A server's loop has two steps in progress,
+so a storm of clients does not queue ahead of other computations. The key exchange groups remain the operator's policy.

@@ -1,24 +1,27 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
+#include <functional>
 
 #include "runtime/event_loop.h"
 
 namespace zonestore {
 
-// Runs expensive steps, such as TLS handshakes, in FIFO order without making an iteration of the event loop long. An
-// iteration runs one step, and further ones until they have taken a third as long as the rest of the iteration.
+// Passes expensive steps, such as those of TLS handshakes, to run_computation() in FIFO order and a few at a
+// time. So a burst of them delays neither the event loop nor the process's other computations.
 class CpuThrottle {
  public:
   explicit CpuThrottle(EventLoop& loop) : loop_(loop) {}
 
-  // Returns how long `step` was queued. Errors: kTimeout if `deadline` passes first; `step` then does not run.
-  Task<Result<Duration>> run_step(TimePoint deadline, absl::FunctionRef<void()> step);
+  // Returns how long `step` was queued. It must own everything that it uses.
+  // Errors: kTimeout if `deadline` passes first; `step` then does not run.
+  Task<Result<Duration>> run_step(TimePoint deadline, std::move_only_function<void()> step);
 
  private:
+  // The second one runs while the loop learns of the end of the first.
+  static constexpr uint64_t kMaxConcurrentStepCount = 2;
+
   EventLoop& loop_;
-  Semaphore queue_lock_{1};
-  TimePoint slice_end_;
+  Semaphore slots_{kMaxConcurrentStepCount};
 };
 
 }  // namespace zonestore

@@ -36,101 +36,40 @@ std::string take_openssl_error() {
 }
 
 // OpenSSL reads and writes ciphertext in two BufferChains, so any Stream can carry it, many records at a time.
-class TlsStream final : public Stream {
- public:
-  TlsStream(SSL_CTX* context, std::unique_ptr<Stream> transport, uint64_t max_bytes_per_key)
-      : transport_(std::move(transport)), max_bytes_per_key_(max_bytes_per_key), ssl_(SSL_new(context), SSL_free) {
+// A step of the handshake may run on another thread, and outlive the stream.
+struct TlsSession {
+  explicit TlsSession(SSL_CTX* context) : ssl(SSL_new(context), SSL_free) {
     BIO* bio = BIO_new(get_bio_method());
-    ZS_CHECK(ssl_ != nullptr && bio != nullptr, "{}", take_openssl_error());
+    ZS_CHECK(ssl != nullptr && bio != nullptr, "{}", take_openssl_error());
     BIO_set_data(bio, this);
-    SSL_set_bio(ssl_.get(), bio, bio);
+    SSL_set_bio(ssl.get(), bio, bio);
   }
 
-  SSL* get_ssl() { return ssl_.get(); }
-  std::string get_peer_address() const override { return transport_->get_peer_address(); }
-  void prioritize_events() override { transport_->prioritize_events(); }
-  TimePoint get_arrival_time() const override { return transport_->get_arrival_time(); }
-  void backdate_input(TimePoint time) override { transport_->backdate_input(time); }
-  bool has_peer_closed() const override { return transport_->has_peer_closed(); }
-  size_t get_incomplete_record_bytes() const override { return std::min(bytes_since_plaintext_, kMaxRecordBytes); }
+  void advance_handshake() {
+    ERR_clear_error();
+    remaining_read_count = SIZE_MAX;
+    const int status = SSL_do_handshake(ssl.get());
+    remaining_read_count = kMaxBurstReadCount;
+    is_handshake_complete = status == 1;
+    handshake_status = check_status(status);
+  }
 
-  Task<Result<void>> perform_handshake(TimePoint deadline, CpuThrottle* throttle = nullptr) {
-    while (true) {
-      int status = 0;
-      Result<void> result;
-      const auto advance_handshake = [&] {
-        ERR_clear_error();
-        remaining_read_count_ = SIZE_MAX;
-        status = SSL_do_handshake(ssl_.get());
-        remaining_read_count_ = kMaxBurstReadCount;
-        result = check_status(status);
-      };
-      if (throttle != nullptr && !has_sent_finished_message()) {
-        // Otherwise a long queue would leave every client too little time for its reply.
-        ZS_CO_ASSIGN(const Duration queue_time, co_await throttle->run_step(deadline, advance_handshake));
-        deadline += queue_time;
-      } else {
-        advance_handshake();
-      }
-      const Result<void> flushed = co_await flush_output(kControlWriteTimeout);
-      ZS_CO_TRY(result);
-      if (status == 1 || !flushed) co_return flushed;
-      ZS_CO_TRY(co_await read_handshake_input(deadline));
+  // No public-key operation follows it, unless the peer has yet to send a certificate.
+  bool has_sent_finished_message() const {
+    char first_byte = 0;
+    return SSL_get_finished(ssl.get(), &first_byte, sizeof(first_byte)) > 0;
+  }
+
+  // Succeeds if the operation succeeded or needs more input.
+  Result<void> check_status(int status) const {
+    if (status > 0 || SSL_get_error(ssl.get(), status) == SSL_ERROR_WANT_READ) return {};
+    std::string reason = take_openssl_error();
+    if (const auto verification = SSL_get_verify_result(ssl.get()); verification != X509_V_OK) {
+      reason += fmt::format(" ({})", X509_verify_cert_error_string(verification));
     }
+    return make_error(ErrorCode::kConnectionLost, "TLS failed: {}", reason);
   }
 
-  Task<Result<void>> read_handshake_input(TimePoint deadline) {
-    ZS_CO_ASSIGN(Buffer ciphertext, co_await transport_->read_some(deadline));
-    if (ciphertext.empty()) co_return make_error(ErrorCode::kConnectionLost, "peer closed during the TLS handshake");
-    input_.append(std::move(ciphertext));
-    co_return {};
-  }
-
-  bool try_read(TimePoint deadline, Result<Buffer>& result) override {
-    while (true) {
-      result = decrypt_input();
-      if (result && !result->empty()) bytes_since_plaintext_ = 0;
-      if (!result || !result->empty() || (SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0) return true;
-      if (remaining_read_count_ == 0 || !transport_->try_read(deadline, result)) return false;
-      // Many clients omit close_notify. HTTP and RPC framing detect truncation.
-      if (!result || result->empty()) return true;
-      bytes_since_plaintext_ += result->size();
-      input_.append(std::exchange(*result, {}));
-    }
-  }
-
-  void notify_when_readable(Timer& timer, TimePoint deadline) override {
-    const bool is_yield = std::exchange(remaining_read_count_, kMaxBurstReadCount) == 0;
-    transport_->notify_when_readable(timer, is_yield ? TimePoint() : deadline);
-  }
-
-  Task<Result<void>> write_all(BufferChain bytes, Duration stall_timeout) override {
-    while (!bytes.empty()) {
-      const Buffer record = bytes.take_prefix(std::min(bytes.size(), kMaxRecordBytes)).flatten();
-      current_key_bytes_ += record.size();
-      if (current_key_bytes_ > max_bytes_per_key_) {
-        current_key_bytes_ = record.size();
-        SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);  // It has no effect in TLS 1.2.
-      }
-      ERR_clear_error();
-      if (SSL_write(ssl_.get(), record.data(), static_cast<int>(record.size())) <= 0) {
-        co_return make_error(ErrorCode::kConnectionLost, "TLS write failed: {}", take_openssl_error());
-      }
-      if (bytes.empty() || output_.size() >= kMaxCiphertextBatchBytes) ZS_CO_TRY(co_await flush_output(stall_timeout));
-    }
-    co_return {};
-  }
-
-  Task<size_t> wait_for_write_capacity(Duration timeout) override {
-    return transport_->wait_for_write_capacity(timeout);
-  }
-
-  Task<> shutdown_write() override {
-    SSL_shutdown(ssl_.get());
-    if (co_await flush_output(kControlWriteTimeout)) co_await transport_->shutdown_write();
-  }
-
- private:
   static const BIO_METHOD* get_bio_method() {
     static const BIO_METHOD* const instance = [] {
       BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "BufferChain");
@@ -143,46 +82,123 @@ class TlsStream final : public Stream {
   }
 
   static int read_ciphertext(BIO* bio, char* destination, size_t capacity, size_t* size) {
-    TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
-    *size = stream.remaining_read_count_ == 0 ? 0 : std::min(capacity, stream.input_.size());
-    if (*size > 0) --stream.remaining_read_count_;
-    stream.input_.move_prefix_to(destination, *size);
+    TlsSession& session = *static_cast<TlsSession*>(BIO_get_data(bio));
+    *size = session.remaining_read_count == 0 ? 0 : std::min(capacity, session.input.size());
+    if (*size > 0) --session.remaining_read_count;
+    session.input.move_prefix_to(destination, *size);
     BIO_clear_retry_flags(bio);
     if (*size == 0) BIO_set_retry_read(bio);
     return *size == 0 ? 0 : 1;
   }
 
   static int write_ciphertext(BIO* bio, const char* source, size_t size, size_t* written_size) {
-    static_cast<TlsStream*>(BIO_get_data(bio))->output_.append(Buffer::copy_from({source, size}));
+    static_cast<TlsSession*>(BIO_get_data(bio))->output.append(Buffer::copy_from({source, size}));
     *written_size = size;
     return 1;
   }
 
-  // No public-key operation follows it, unless the peer has yet to send a certificate.
-  bool has_sent_finished_message() const {
-    char first_byte = 0;
-    return SSL_get_finished(ssl_.get(), &first_byte, sizeof(first_byte)) > 0;
-  }
+  BufferChain input;
+  BufferChain output;
+  size_t remaining_read_count = kMaxBurstReadCount;
+  Result<void> handshake_status;
+  bool is_handshake_complete = false;
+  std::unique_ptr<SSL, decltype(&SSL_free)> ssl;
+};
 
-  // Succeeds if the operation succeeded or needs more input.
-  Result<void> check_status(int status) {
-    if (status > 0 || SSL_get_error(ssl_.get(), status) == SSL_ERROR_WANT_READ) return {};
-    std::string reason = take_openssl_error();
-    if (const auto verification = SSL_get_verify_result(ssl_.get()); verification != X509_V_OK) {
-      reason += fmt::format(" ({})", X509_verify_cert_error_string(verification));
+class TlsStream final : public Stream {
+ public:
+  TlsStream(SSL_CTX* context, std::unique_ptr<Stream> transport, uint64_t max_bytes_per_key)
+      : transport_(std::move(transport)),
+        max_bytes_per_key_(max_bytes_per_key),
+        session_(std::make_shared<TlsSession>(context)) {}
+
+  SSL* get_ssl() { return session_->ssl.get(); }
+  std::string get_peer_address() const override { return transport_->get_peer_address(); }
+  void prioritize_events() override { transport_->prioritize_events(); }
+  TimePoint get_arrival_time() const override { return transport_->get_arrival_time(); }
+  void backdate_input(TimePoint time) override { transport_->backdate_input(time); }
+  bool has_peer_closed() const override { return transport_->has_peer_closed(); }
+  size_t get_incomplete_record_bytes() const override { return std::min(bytes_since_plaintext_, kMaxRecordBytes); }
+
+  Task<Result<void>> perform_handshake(TimePoint deadline, CpuThrottle* throttle) {
+    while (true) {
+      if (throttle != nullptr && !session_->has_sent_finished_message()) {
+        // Otherwise a long queue would leave every client too little time for its reply.
+        ZS_CO_ASSIGN(const Duration queue_time,
+                     co_await throttle->run_step(deadline, [session = session_] { session->advance_handshake(); }));
+        deadline += queue_time;
+      } else {
+        session_->advance_handshake();
+      }
+      const Result<void> flushed = co_await flush_output(kControlWriteTimeout);
+      ZS_CO_TRY(session_->handshake_status);
+      if (session_->is_handshake_complete || !flushed) co_return flushed;
+      ZS_CO_TRY(co_await read_handshake_input(deadline));
     }
-    return make_error(ErrorCode::kConnectionLost, "TLS failed: {}", reason);
   }
 
+  Task<Result<void>> read_handshake_input(TimePoint deadline) {
+    ZS_CO_ASSIGN(Buffer ciphertext, co_await transport_->read_some(deadline));
+    if (ciphertext.empty()) co_return make_error(ErrorCode::kConnectionLost, "peer closed during the TLS handshake");
+    session_->input.append(std::move(ciphertext));
+    co_return {};
+  }
+
+  bool try_read(TimePoint deadline, Result<Buffer>& result) override {
+    while (true) {
+      result = decrypt_input();
+      if (result && !result->empty()) bytes_since_plaintext_ = 0;
+      if (!result || !result->empty() || (SSL_get_shutdown(get_ssl()) & SSL_RECEIVED_SHUTDOWN) != 0) return true;
+      if (session_->remaining_read_count == 0 || !transport_->try_read(deadline, result)) return false;
+      // Many clients omit close_notify. HTTP and RPC framing detect truncation.
+      if (!result || result->empty()) return true;
+      bytes_since_plaintext_ += result->size();
+      session_->input.append(std::exchange(*result, {}));
+    }
+  }
+
+  void notify_when_readable(Timer& timer, TimePoint deadline) override {
+    const bool is_yield = std::exchange(session_->remaining_read_count, kMaxBurstReadCount) == 0;
+    transport_->notify_when_readable(timer, is_yield ? TimePoint() : deadline);
+  }
+
+  Task<Result<void>> write_all(BufferChain bytes, Duration stall_timeout) override {
+    while (!bytes.empty()) {
+      const Buffer record = bytes.take_prefix(std::min(bytes.size(), kMaxRecordBytes)).flatten();
+      current_key_bytes_ += record.size();
+      if (current_key_bytes_ > max_bytes_per_key_) {
+        current_key_bytes_ = record.size();
+        SSL_key_update(get_ssl(), SSL_KEY_UPDATE_NOT_REQUESTED);  // It has no effect in TLS 1.2.
+      }
+      ERR_clear_error();
+      if (SSL_write(get_ssl(), record.data(), static_cast<int>(record.size())) <= 0) {
+        co_return make_error(ErrorCode::kConnectionLost, "TLS write failed: {}", take_openssl_error());
+      }
+      if (bytes.empty() || session_->output.size() >= kMaxCiphertextBatchBytes)
+        ZS_CO_TRY(co_await flush_output(stall_timeout));
+    }
+    co_return {};
+  }
+
+  Task<size_t> wait_for_write_capacity(Duration timeout) override {
+    return transport_->wait_for_write_capacity(timeout);
+  }
+
+  Task<> shutdown_write() override {
+    SSL_shutdown(get_ssl());
+    if (co_await flush_output(kControlWriteTimeout)) co_await transport_->shutdown_write();
+  }
+
+ private:
   // Returns an empty buffer if no complete record is buffered. An error is returned after the bytes that precede it.
   Result<Buffer> decrypt_input() {
     const std::span<char> space = get_receive_space();
     size_t size = 0;
     ERR_clear_error();
-    while (read_status_ && size < space.size() && (!input_.empty() || SSL_has_pending(ssl_.get()) == 1)) {
-      const int status = SSL_read(ssl_.get(), &space[size], static_cast<int>(space.size() - size));
+    while (read_status_ && size < space.size() && (!session_->input.empty() || SSL_has_pending(get_ssl()) == 1)) {
+      const int status = SSL_read(get_ssl(), &space[size], static_cast<int>(space.size() - size));
       if (status <= 0) {
-        if (SSL_get_error(ssl_.get(), status) != SSL_ERROR_ZERO_RETURN) read_status_ = check_status(status);
+        if (SSL_get_error(get_ssl(), status) != SSL_ERROR_ZERO_RETURN) read_status_ = session_->check_status(status);
         break;
       }
       size += status;
@@ -193,18 +209,15 @@ class TlsStream final : public Stream {
   }
 
   Task<Result<void>> flush_output(Duration stall_timeout) {
-    return transport_->write_all(std::exchange(output_, {}), stall_timeout);
+    return transport_->write_all(std::exchange(session_->output, {}), stall_timeout);
   }
 
   std::unique_ptr<Stream> transport_;
   const uint64_t max_bytes_per_key_;
   uint64_t current_key_bytes_ = 0;
-  size_t remaining_read_count_ = kMaxBurstReadCount;
-  BufferChain input_;
   size_t bytes_since_plaintext_ = 0;  // Of ciphertext.
-  BufferChain output_;
   Result<void> read_status_;
-  std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
+  const std::shared_ptr<TlsSession> session_;
 };
 
 Result<void> load_certificates(SSL_CTX* context, const TlsOptions& options) {
@@ -314,7 +327,7 @@ Task<Result<std::unique_ptr<Stream>>> TlsContext::accept_session(std::unique_ptr
 }
 
 Task<Result<std::unique_ptr<Stream>>> TlsContext::connect_session(std::unique_ptr<Stream> transport, std::string host,
-                                                                  TimePoint deadline) {
+                                                                  TimePoint deadline, CpuThrottle* throttle) {
   auto stream = std::make_unique<TlsStream>(get_context().get(), std::move(transport), options_.max_bytes_per_key);
   SSL* ssl = stream->get_ssl();
   SSL_set_connect_state(ssl);
@@ -323,7 +336,7 @@ Task<Result<std::unique_ptr<Stream>>> TlsContext::connect_session(std::unique_pt
     co_return make_error(ErrorCode::kInvalidArgument, "invalid TLS host='{}'", host);
   }
   if (!is_ip_address(host)) SSL_set_tlsext_host_name(ssl, host.c_str());
-  ZS_CO_TRY(co_await stream->perform_handshake(deadline));
+  ZS_CO_TRY(co_await stream->perform_handshake(deadline, throttle));
   co_return stream;
 }
 

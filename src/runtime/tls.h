@@ -43,12 +43,12 @@ class TlsContext {
   // Of the certificate that is presented to peers, if there is one.
   std::optional<int64_t> get_expiration_unix_s();
 
-  // Each performs a handshake on `transport` and returns the encrypted stream. A handshake costs as much CPU as several
-  // appends, so a server for many clients passes a `throttle` for its public-key operations.
+  // Each performs a handshake on `transport` and returns the encrypted stream. Its public-key operations take up to
+  // several milliseconds. With a `throttle`, they run on another thread (journal/tls-cost.md).
   Task<Result<std::unique_ptr<Stream>>> accept_session(std::unique_ptr<Stream> transport, TimePoint deadline,
                                                        CpuThrottle* throttle = nullptr);
   Task<Result<std::unique_ptr<Stream>>> connect_session(std::unique_ptr<Stream> transport, std::string host,
-                                                        TimePoint deadline);
+                                                        TimePoint deadline, CpuThrottle* throttle = nullptr);
   // Performs a client's handshake, and returns the earliest expiration in the server's verified chain.
   Task<Result<int64_t>> read_peer_expiration_unix_s(std::unique_ptr<Stream> transport, std::string host,
                                                     TimePoint deadline);

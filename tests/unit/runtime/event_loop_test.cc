@@ -121,11 +121,12 @@ TEST_F(EventLoopTest, ExpiresNearAndDistantTimersInDeadlineOrder) {
   EXPECT_EQ(expired_delays_ms, (std::vector{1, 10, 30, 45, 60}));
 }
 
-TEST_F(EventLoopTest, CpuThrottleRunsOneLongStepPerIterationAndSkipsExpiredSteps) {
+TEST_F(EventLoopTest, CpuThrottleRunsStepsOffTheLoopAndSkipsExpiredOnes) {
   CpuThrottle throttle(loop);
-  std::set<TimePoint> iteration_times;
-  const auto run_long_step = [&] {
-    iteration_times.insert(loop.get_time());
+  std::atomic<int> step_count = 0;
+  const auto run_long_step = [&, loop_thread_id = std::this_thread::get_id()] {
+    EXPECT_NE(std::this_thread::get_id(), loop_thread_id);
+    ++step_count;
     std::this_thread::sleep_for(10ms);
   };
   std::vector<Task<Result<Duration>>> steps;
@@ -133,9 +134,9 @@ TEST_F(EventLoopTest, CpuThrottleRunsOneLongStepPerIterationAndSkipsExpiredSteps
     steps.push_back(throttle.run_step(deadline, run_long_step));
   }
   const std::vector<Result<Duration>> queue_times = loop.run_task(when_all(std::move(steps)));
-  EXPECT_EQ(iteration_times.size(), 3);
+  EXPECT_EQ(step_count, 3);
   EXPECT_TRUE(has_error(queue_times[2], ErrorCode::kTimeout));
-  EXPECT_GE(require_value(queue_times[3]), 20ms);
+  EXPECT_GE(require_value(queue_times[3]), 10ms);
 }
 
 TEST(WorkerPoolTest, BoundsThreadCount) {

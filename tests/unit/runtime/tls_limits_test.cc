@@ -81,6 +81,24 @@ TEST_F(TlsLimitsTest, TicketKeyIsReplacedAfterItsLifetime) {
   }
 }
 
+// The cancellations fall before, during and after the steps that run on other threads.
+TEST_F(TlsLimitsTest, HandshakeSurvivesTheCancellationOfOthers) {
+  const std::string address = start_listener();
+  CpuThrottle throttle(loop);
+  const auto perform_handshake = [&](Duration timeout) {
+    TaskScope scope;
+    std::unique_ptr<Stream> client;
+    scope.spawn([&]() -> Task<> {
+      client = (co_await connect_stream(loop, address, kTestTimeout, context_)).value_or(nullptr);
+    });
+    return loop
+        .run_task(run_with_timeout(loop, timeout, context_->accept_session(accept_stream(), get_deadline(), &throttle)))
+        .has_value();
+  };
+  for (Duration timeout = 0ms; timeout < 10ms; timeout += 250us) perform_handshake(timeout);
+  EXPECT_TRUE(perform_handshake(kTestTimeout));
+}
+
 TEST_F(TlsLimitsTest, TinyRecordsAreDecryptedOverSeveralIterations) {
   constexpr size_t kRecordCount = 2000;
   const std::string address = start_listener();
