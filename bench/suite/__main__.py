@@ -15,6 +15,7 @@ from support.process import REPOSITORY_ROOT
 
 from suite import (
     backlog_rows,
+    coded_rows,
     fleet_rows,
     large_body_rows,
     latency_rows,
@@ -94,6 +95,9 @@ ZONESTORE_ROWS: dict[str, Row] = {
 }
 ROWS: dict[str, Row] = {
     **ZONESTORE_ROWS,
+    "coded": partial(coded_rows.measure_peak, fill=0.85),
+    "coded-double": partial(coded_rows.measure_peak, fill=1.7),
+    **{f"coded-{name}": partial(coded_rows.measure_drive_bytes, deletion=name) for name in coded_rows.MAX_DRIVE_BYTES},
     "closed-loop": partial(fleet_rows.measure_closed_loop, shape={}, options={}),  # One phase of the row main.
     "cpu": partial(fleet_rows.measure_cpu, routing="random"),  # The start of the row main.
     "cpu-owner": partial(fleet_rows.measure_cpu, routing="owner"),  # The start of the row owner-routing.

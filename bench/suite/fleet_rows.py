@@ -7,7 +7,7 @@ import tempfile
 from collections.abc import Iterable
 from operator import itemgetter
 
-from support.cluster import JsonObject, format_flags
+from support.cluster import Cluster, JsonObject, format_flags
 from support.process import run_command
 
 from suite.results import CPU_US, Figure
@@ -72,15 +72,23 @@ def measure_peak(
     rates_per_core: Iterable[float] = (),
     series_name: str = "",
 ) -> list[Figure]:
-    """Searches for the main job's peak rate, with changes to the cluster's `shape` and the generator's `options`.
+    """Searches for the main job's peak rate, with changes to the cluster's `shape` and the generator's `options`."""
+    with testbed.run_cluster(**shape) as cluster:
+        rates, report = search_peak(testbed, cluster, options, rates_per_core)
+    return describe_peak(testbed, rates, report, series_name)
 
-    The open loops of `rates_per_core` and a closed loop come first.
-    """
+
+def search_peak(
+    testbed: Testbed, cluster: Cluster, options: JsonObject, rates_per_core: Iterable[float]
+) -> tuple[list[float], JsonObject]:
+    """The open loops of `rates_per_core` and a closed loop come first. Returns their rates, and the report."""
     rates = testbed.fixed_rates or [*scale_rates(rates_per_core), 0]
     options = {"connections": get_saturating_connection_count(testbed)} | options
     options |= {"rate": join_values(rates), "search_steps": 0 if testbed.fixed_rates else SEARCH_STEP_COUNT}
-    with testbed.run_cluster(**shape) as cluster:
-        report = testbed.run_load(cluster, "fleet", **options)
+    return rates, testbed.run_load(cluster, "fleet", **options)
+
+
+def describe_peak(testbed: Testbed, rates: list[float], report: JsonObject, series_name: str = "") -> list[Figure]:
     phases = list_phases(report)
     figures = describe_fixed_rates(rates, phases)
     if testbed.fixed_rates:

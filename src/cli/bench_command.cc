@@ -143,7 +143,7 @@ void add_workload_command(CLI::App& bench, const std::string& name, const std::s
 }
 
 void add_fleet_options(OptionGroup& group, FleetOptions& fleet, Arguments& arguments) {
-  group.add_number("--fill", arguments.fill, "3 x live bytes / capacity", 0, 1);
+  group.add_number("--fill", arguments.fill, "3 x live bytes / capacity; erasure coding allows more than 1", 0, 3);
   group.add_size("--capacity", arguments.capacity_bytes, "Raw capacity; by default that of the cluster in --dir");
   group.add_size("--live-bytes", fleet.live_bytes, "Live user bytes")->excludes("--fill")->excludes("--capacity");
   group.add_number("--warmup", fleet.warmup_multiple, "Multiple of the live bytes written before measuring");
