@@ -94,6 +94,17 @@ std::string describe_node(const pb::ClusterStatus::Node& node) {
                      format_gib(free_bytes), unhealthy);
 }
 
+std::string describe_coding(const pb::ClusterStatus& status) {
+  std::string text =
+      fmt::format("Coding:     {}: {} of {} are coded", status.coding().empty() ? "off" : status.coding(),
+                  format_gib(status.coded_user_bytes()), format_gib(status.user_bytes()));
+  if (status.user_bytes() > 0) {
+    text += fmt::format(", {:.2f} bytes on the drives per user byte",
+                        static_cast<double>(status.live_bytes()) / static_cast<double>(status.user_bytes()));
+  }
+  return text + '\n';
+}
+
 std::string format_node_line(const pb::ClusterStatus::Node& node, std::string_view state, std::string_view details) {
   return fmt::format("{:<20} {:<12} {:<8} {}\n", node.name(), state, node.software().release(), details);
 }
@@ -108,6 +119,9 @@ std::string format_status_json(const pb::ClusterStatus& status) {
        {"kept_trip_bytes", status.kept_trip_bytes()},
        {"free_bytes", status.free_bytes()},
        {"fill", status.fill()},
+       {"coding", status.coding().empty() ? Json() : Json(status.coding())},
+       {"user_bytes", status.user_bytes()},
+       {"coded_user_bytes", status.coded_user_bytes()},
        {"under_replicated_segments", status.under_replicated_segments()},
        {"unverified_segments", status.unverified_segments()},
        {"unreadable_segments", status.unreadable_segments()},
@@ -138,6 +152,7 @@ std::string format_status_text(const pb::ClusterStatus& status) {
     text += fmt::format("Space:      {:.1f}% full: {} live, {} free, {} in all{}\n", 100 * status.fill(),
                         format_gib(status.live_bytes()), format_gib(status.free_bytes()),
                         format_gib(status.capacity_bytes()), remark);
+    if (!status.coding().empty() || status.coded_user_bytes() > 0) text += describe_coding(status);
     text += fmt::format("Objects:    {} in {} ranges{}\nController: {}\n", object_count, status.ranges_size(), remark,
                         status.controller_name());
     if (status.cluster_id() != 0)
@@ -158,7 +173,8 @@ std::string format_status_text(const pb::ClusterStatus& status) {
 
 std::string format_placement_json(const pb::ObjectPlacement& placement) {
   const auto convert_replica = [](const pb::ObjectPlacement::Replica& replica) -> Json {
-    return {{"target", replica.target()}, {"failure_domain", replica.failure_domain()}};
+    return {
+        {"target", replica.target()}, {"failure_domain", replica.failure_domain()}, {"is_parity", replica.is_parity()}};
   };
   const auto convert_segment = [&](const pb::ObjectPlacement::Segment& segment) -> Json {
     return {{"replicas", make_array(segment.replicas(), convert_replica)}};
@@ -171,7 +187,8 @@ std::string format_placement_text(const pb::ObjectPlacement& placement) {
   for (const pb::ObjectPlacement::Segment& segment : placement.segments()) {
     text += "Segment:";
     for (const auto& replica : segment.replicas())
-      text += fmt::format(" {} ({})", replica.target(), replica.failure_domain());
+      text +=
+          fmt::format(" {} ({}{})", replica.target(), replica.failure_domain(), replica.is_parity() ? ", parity" : "");
     text += '\n';
   }
   return text;

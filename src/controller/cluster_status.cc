@@ -11,6 +11,7 @@
 #include "controller/recovery_problems.h"
 #include "controller/target_map.h"
 #include "controller/zone_size_problems.h"
+#include "protocol/coding_policy.h"
 
 namespace zonestore {
 namespace {
@@ -48,6 +49,7 @@ class StatusBuilder {
  public:
   StatusBuilder(const ClusterState& state, bool was_recently_replicated)
       : state_(state), summary_(summarize_cluster(state)), was_recently_replicated_(was_recently_replicated) {
+    mean_width_ = summary_.get_mean_width();
     summary_.live_bytes = estimate_live_bytes(state, summary_, usage_);
   }
 
@@ -124,8 +126,7 @@ class StatusBuilder {
     status_.set_planned_change_count(state_.planned_change_count);
     status_.set_capacity_bytes(summary_.capacity_bytes);
     status_.set_free_bytes(summary_.free_bytes);
-    status_.set_kept_trip_bytes(summary_.kept_trip_bytes);
-    status_.set_live_bytes(summary_.live_bytes - std::min(summary_.live_bytes, summary_.kept_trip_bytes));
+    add_data_totals();
     if (summary_.capacity_bytes > 0) {
       status_.set_fill(static_cast<double>(status_.live_bytes()) / static_cast<double>(summary_.capacity_bytes));
     }
@@ -133,6 +134,27 @@ class StatusBuilder {
     status_.set_unverified_segments(summary_.unverified_segments);
     status_.set_unreadable_segments(summary_.unreadable_segments);
     status_.set_draining_segments(summary_.draining_segments);
+  }
+
+  // The figures omit the kept trips, which are assumed to be coded like the other data.
+  void add_data_totals() {
+    uint64_t user_bytes = 0;
+    uint64_t coded_bytes = 0;
+    for (const auto& [start_key, usage] : usage_) {
+      user_bytes += usage.user_bytes;
+      coded_bytes += usage.coded_user_bytes;
+    }
+    const uint64_t kept_user_bytes = std::min(user_bytes, summary_.kept_trip_bytes / kReplicaCount);
+    const double kept_share = static_cast<double>(kept_user_bytes) / std::max(1.0, static_cast<double>(user_bytes));
+    const auto get_kept_part = [&](uint64_t bytes) {
+      return static_cast<uint64_t>(kept_share * static_cast<double>(bytes));
+    };
+    status_.set_user_bytes(user_bytes - kept_user_bytes);
+    status_.set_coded_user_bytes(std::min(status_.user_bytes(), coded_bytes - get_kept_part(coded_bytes)));
+    status_.set_kept_trip_bytes(coded_bytes > 0 ? get_kept_part(summary_.live_bytes) : summary_.kept_trip_bytes);
+    status_.set_live_bytes(summary_.live_bytes - std::min(summary_.live_bytes, status_.kept_trip_bytes()));
+    if (const CodingPolicy policy = decode_coding_policy(state_.coding_policy); !policy.is_off())
+      status_.set_coding(format_coding_policy(policy));
   }
 
   void check_capacity() {
@@ -144,7 +166,8 @@ class StatusBuilder {
                   "Start, undrain or add targets in other failure domains.");
       return;
     }
-    const double usable_bytes = kReplicaCount * compute_placeable_space(summary_.domain_capacity_bytes);
+    const double width = std::min(mean_width_, static_cast<double>(summary_.domain_capacity_bytes.size()));
+    const double usable_bytes = width * compute_placeable_space(summary_.domain_capacity_bytes, width);
     // The copies on a target within its grace period are likely to return.
     const auto required_bytes =
         static_cast<double>(summary_.live_bytes + (summary_.has_down_target ? 0 : summary_.missing_bytes));
@@ -159,13 +182,15 @@ class StatusBuilder {
     if (fill <= kWarningFill && !refuses_writes) return;
     // A small cluster is full below kWarningFill.
     const double growth_factor = std::max(fill, kWarningFill) / kRecommendedFill;
-    add_problem(Health::kDegraded, "capacity_missing",
-                fmt::format("three copies of the live data need {:.1f}% of the usable capacity{}", 100 * fill,
-                            refuses_writes ? ", and writes get 507" : ""),
-                fmt::format("Delete objects, or add {:.0f} MiB of drives to the smallest failure domains to return "
-                            "to {:.0f}%. The key of a deleted object that had appends keeps its space for 193 hours, "
-                            "or until its bucket is deleted.",
-                            (growth_factor - 1) * usable_bytes / kBytesPerMebibyte, 100 * fill / growth_factor));
+    add_problem(
+        Health::kDegraded, "capacity_missing",
+        fmt::format("{} need {:.1f}% of the usable capacity{}",
+                    summary_.has_coded_data ? "the live data and its redundancy" : "three copies of the live data",
+                    100 * fill, refuses_writes ? ", and writes get 507" : ""),
+        fmt::format("Delete objects, or add {:.0f} MiB of drives to the smallest failure domains to return "
+                    "to {:.0f}%. The key of a deleted object that had appends keeps its space for 193 hours, "
+                    "or until its bucket is deleted.",
+                    (growth_factor - 1) * usable_bytes / kBytesPerMebibyte, 100 * fill / growth_factor));
   }
 
   void check_redundancy() {
@@ -177,8 +202,12 @@ class StatusBuilder {
     if (summary_.under_replicated_segments > 0) {
       add_problem(
           Health::kDegraded, "segments_under_replicated",
-          fmt::format("{} segments have fewer than three healthy replicas, and {} have fewer than two verified ones",
-                      summary_.under_replicated_segments, summary_.single_copy_segments),
+          fmt::format(
+              fmt::runtime(
+                  summary_.has_coded_data
+                      ? "{} segments lack a healthy replica or member, and {} could not lose another verified one"
+                      : "{} segments have fewer than three healthy replicas, and {} have fewer than two verified ones"),
+              summary_.under_replicated_segments, summary_.single_copy_segments),
           "Repair is automatic. If the count does not fall, add capacity.");
     }
     // After a planned change, the previous owner's verification still holds.
@@ -320,6 +349,7 @@ class StatusBuilder {
   ClusterSummary summary_;
   const UsageMap usage_ = state_.usage.estimate_usage(collect_usage(state_));
   bool was_recently_replicated_;
+  double mean_width_ = 0;
   pb::ClusterStatus status_;
   Health health_ = Health::kOk;
   std::map<std::string, int> problem_counts_;

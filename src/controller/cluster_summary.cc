@@ -50,9 +50,9 @@ bool has_counted_segments(const RangeEntry& range) {
 }
 
 void add_unplaceable_space(pb::ClusterSpace& space, const ClusterSummary& summary) {
-  const double placeable_bytes = compute_placeable_space(summary.domain_capacity_bytes);
+  const double placeable_bytes = compute_placeable_space(summary.domain_capacity_bytes, summary.get_mean_width());
   if (placeable_bytes == 0) return;
-  const double data_bytes = static_cast<double>(summary.live_bytes + summary.missing_bytes) / kReplicaCount;
+  const double data_bytes = static_cast<double>(summary.live_bytes + summary.missing_bytes) / summary.get_mean_width();
   for (const auto& [domain, capacity_bytes] : summary.domain_capacity_bytes) {
     const double excess_bytes = static_cast<double>(capacity_bytes) - placeable_bytes;
     if (excess_bytes <= 0) continue;
@@ -62,6 +62,12 @@ void add_unplaceable_space(pb::ClusterSpace& space, const ClusterSummary& summar
 }
 
 }  // namespace
+
+double ClusterSummary::get_mean_width() const {
+  if (!has_coded_data || replica_bytes == 0) return kReplicaCount;
+  return std::max<double>(kReplicaCount,
+                          static_cast<double>(live_bytes + missing_bytes) / static_cast<double>(replica_bytes));
+}
 
 TargetZones count_writable_zones(const NodeEntry& node) {
   TargetZones zones{.failure_domain = node.failure_domain};
@@ -98,6 +104,8 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
   for (const auto& [range_id, range] : state.ranges) {
     summary.live_bytes += range.report.live_bytes();
     summary.missing_bytes += range.report.missing_bytes();
+    summary.replica_bytes += range.report.replica_bytes();
+    summary.has_coded_data |= range.report.coded_user_bytes() > 0;
     summary.has_exact_live_bytes &= has_counted_segments(range);
     for (const uint64_t bytes : range.report.kept_cohorts().bytes()) summary.kept_trip_bytes += bytes;
     summary.index_bytes += range.report.index_bytes();
@@ -130,7 +138,9 @@ UsageMap collect_usage(const ClusterState& state) {
                        RangeUsage{.live_bytes = range.report.live_bytes(),
                                   .object_count = range.report.object_count(),
                                   .is_exact = has_counted_segments(range) && state.is_serving(range),
-                                  .missing_bytes = range.report.missing_bytes()});
+                                  .missing_bytes = range.report.missing_bytes(),
+                                  .user_bytes = range.report.user_bytes(),
+                                  .coded_user_bytes = range.report.coded_user_bytes()});
   }
   return usage;
 }

@@ -22,6 +22,9 @@ struct ClusterSummary {
   // No segment refers to a draining, failed or lost drive.
   bool is_evacuated() const { return is_fully_replicated() && draining_segments == 0; }
 
+  // The replicas or members per segment, weighted by its live bytes.
+  double get_mean_width() const;
+
   uint64_t min_zone_capacity = 0;  // See choose_min_zone_capacity().
   // Of the writable drives of the targets that are up, unless their zones are smaller than that. Larger zones
   // count as that size.
@@ -41,8 +44,10 @@ struct ClusterSummary {
 
   uint64_t live_bytes = 0;
   uint64_t missing_bytes = 0;
+  uint64_t replica_bytes = 0;  // See pb::RangeReport.
+  bool has_coded_data = false;
   bool has_exact_live_bytes = true;
-  uint64_t kept_trip_bytes = 0;  // Included in live_bytes.
+  uint64_t kept_trip_bytes = 0;  // As three replicas, even if they are coded. live_bytes includes the trips.
   uint64_t index_bytes = 0;
   uint64_t under_replicated_segments = 0;
   uint64_t unverified_segments = 0;  // See pb::RangeReport for these three.

@@ -35,7 +35,7 @@ std::map<std::string, double> compute_expected_fills(const ClusterSummary& summa
   std::ranges::sort(domains, std::greater());
   auto remaining_capacity_bytes = static_cast<double>(summary.capacity_bytes);
   double remaining_used_bytes = remaining_capacity_bytes - static_cast<double>(summary.free_bytes);
-  const double max_domain_bytes = remaining_used_bytes / kReplicaCount;
+  const double max_domain_bytes = remaining_used_bytes / summary.get_mean_width();
   std::map<std::string, double> fills;
   for (const auto& [capacity_bytes, domain] : domains) {
     if (capacity_bytes == 0) break;

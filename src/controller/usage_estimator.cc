@@ -41,7 +41,8 @@ void UsageEstimator::record_usage(const UsageMap& reported) {
 UsageMap UsageEstimator::estimate_usage(UsageMap reported) const {
   visit_common_intervals(reported, exact_usage_, [](auto begin, auto end, auto old_begin, auto old_end) {
     if (is_exact(begin, end) || !is_exact(old_begin, old_end)) return;
-    for (const auto field : {&RangeUsage::live_bytes, &RangeUsage::object_count, &RangeUsage::missing_bytes}) {
+    for (const auto field : {&RangeUsage::live_bytes, &RangeUsage::object_count, &RangeUsage::missing_bytes,
+                             &RangeUsage::user_bytes, &RangeUsage::coded_user_bytes}) {
       uint64_t total = 0;
       for (auto old = old_begin; old != old_end; ++old) total += old->second.*field;
       for (auto entry = begin; entry != end; ++entry) {

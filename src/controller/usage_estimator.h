@@ -12,6 +12,8 @@ struct RangeUsage {
   // A range that has just opened reports nothing, or all of its parent's data.
   bool is_exact = false;
   uint64_t missing_bytes = 0;
+  uint64_t user_bytes = 0;
+  uint64_t coded_user_bytes = 0;
 };
 
 // By the start key of each range.

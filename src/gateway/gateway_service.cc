@@ -33,6 +33,7 @@ pb::ObjectPlacement::Segment locate_record(const ClusterView& view, const pb::Se
     pb::ObjectPlacement::Replica& entry = *located.add_replicas();
     entry.set_target(target->name);
     entry.set_failure_domain(target->failure_domain);
+    entry.set_is_parity(source.needs_decoding);
   }
   return located;
 }

@@ -130,6 +130,10 @@ void RedundancyMonitor::count_live_bytes(const pb::Segment& segment, RedundancyS
   if (zone_ratio < 1) zone_ratio = std::lerp(zone_ratio, 1.0, estimate_rewritten_share(context_, segment));
   const auto counted_bytes = static_cast<uint64_t>(zone_ratio * static_cast<double>(live_bytes));
   scan.report.set_data_bytes(scan.report.data_bytes() + (counted_bytes * RedundancyScheme(segment).get_data_count()));
+  scan.report.set_replica_bytes(scan.report.replica_bytes() + counted_bytes);
+  if (segment.kind() != pb::SEGMENT_KIND_CHECKPOINT)
+    scan.report.set_user_bytes(scan.report.user_bytes() + usage.payload_bytes);
+  if (segment.has_coding()) scan.report.set_coded_user_bytes(scan.report.coded_user_bytes() + usage.payload_bytes);
   for (const pb::Replica& replica : segment.replicas()) {
     const ReplicaState state = get_copy_state(context_.view, segment, replica);
     if (state == ReplicaState::kLost || state == ReplicaState::kUnreachable) {

@@ -22,8 +22,11 @@ void ClusterMetrics::update_gauges(const pb::ClusterStatus& status) {
   set_gauge("zonestore_cluster_live_bytes", "Live data on the drives, replicas included.", status.live_bytes());
   set_gauge("zonestore_cluster_kept_trip_bytes", "Deleted trips that can be restored, replicas included.",
             status.kept_trip_bytes());
+  set_gauge("zonestore_cluster_user_bytes", "The sizes of the stored objects.", status.user_bytes());
+  set_gauge("zonestore_cluster_coded_user_bytes", "The part of the objects that is erasure coded.",
+            status.coded_user_bytes());
   set_gauge("zonestore_cluster_free_bytes", "Capacity of the empty zones.", status.free_bytes());
-  set_gauge("zonestore_cluster_under_replicated_segments", "Segments with fewer than three replicas.",
+  set_gauge("zonestore_cluster_under_replicated_segments", "Segments that lack a replica or a member.",
             status.under_replicated_segments());
   set_gauge("zonestore_cluster_ranges", "Ranges.", status.ranges_size());
   set_gauge("zonestore_cluster_failovers", "Ranges that failed over during the active controller's term.",

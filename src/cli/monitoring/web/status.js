@@ -148,6 +148,17 @@ function renderSummary(status, recent) {
       formatPercent,
       `${formatBytes(status.live_bytes)} live of ${formatBytes(status.capacity_bytes)}`,
     ),
+    ...(status.coding || status.coded_user_bytes > 0
+      ? [
+          createPanel(
+            `Coded (${status.coding ?? "off"})`,
+            (_, { user_bytes, coded_user_bytes }) => coded_user_bytes / Math.max(user_bytes, 1),
+            formatPercent,
+            `${formatBytes(status.user_bytes - status.coded_user_bytes)} replicated, ` +
+              `${(status.live_bytes / Math.max(status.user_bytes, 1)).toFixed(2)} drive bytes per byte`,
+          ),
+        ]
+      : []),
     createPanel(
       "Appends",
       (statistics) => statistics.getRequestRate("AppendObject"),
