@@ -8,7 +8,7 @@
 #include "format/row_codec.h"
 #include "format/zone_footer.h"
 #include "maintenance/copy_requests.h"
-#include "protocol/cluster_version.h"
+#include "maintenance/output_key.h"
 #include "segment/member_summaries.h"
 
 namespace zonestore {
@@ -25,17 +25,6 @@ uint64_t get_reserved_bytes(uint64_t capacity_bytes, uint32_t block_size) {
 }
 
 }  // namespace
-
-std::optional<CodingPolicy> get_usable_coding_policy(const MaintenanceContext& context) {
-  CodingPolicy policy = context.get_coding_policy();
-  if (policy.data_count == 0 || !is_feature_enabled(context.range.get_cluster_version(), Feature::kCodedSegments))
-    return std::nullopt;
-  const size_t domain_count = context.placement.count_member_domains(pb::ZONE_CLASS_OVERFLOW);
-  if (domain_count < size_t{2} * policy.parity_count || context.targets.get_min_zone_capacity() == 0)
-    return std::nullopt;
-  policy.data_count = std::min<uint32_t>(policy.data_count, domain_count - policy.parity_count);
-  return policy;
-}
 
 std::optional<CodingPolicy> fit_coding_policy(const MaintenanceContext& context, CodingPolicy policy,
                                               std::span<const ListedVictim> victims) {
@@ -57,16 +46,19 @@ std::optional<CodingPolicy> fit_coding_policy(const MaintenanceContext& context,
 }
 
 CodedWriter::CodedWriter(const MaintenanceContext& context, const SegmentReleaser& releaser,
-                         std::vector<ListedVictim> victims)
-    : context_(context), releaser_(releaser) {
+                         Semaphore& allocation_mutex, std::vector<ListedVictim> victims)
+    : context_(context),
+      releaser_(releaser),
+      allocation_mutex_(allocation_mutex),
+      first_victim_id_(victims.front().segment.segment_id()),
+      first_survivor_count_(victims.front().survivors.size()) {
   for (ListedVictim& victim : victims) {
     std::ranges::move(victim.survivors, std::back_inserter(survivors_));
     victims_[victim.segment.segment_id()] = std::move(victim.segment);
   }
 }
 
-Task<Result<void>> CodedWriter::write_segment(CodingPolicy policy, std::map<SegmentId, SegmentLayout>& layouts) {
-  uint32_t block_size = 0;
+Task<Result<void>> CodedWriter::write_segment(CodingPolicy policy, uint32_t block_size) {
   for (const auto& [segment_id, victim] : victims_) block_size = std::max(block_size, victim.block_size());
   const uint64_t capacity_bytes = get_replica_capacity(context_.targets.get_min_zone_capacity(), block_size);
   plan_ = co_await plan_rows(
@@ -75,14 +67,8 @@ Task<Result<void>> CodedWriter::write_segment(CodingPolicy policy, std::map<Segm
   if (plan_.row_count == 0)
     co_return make_error(ErrorCode::kTooLarge, "no row fits in capacity_bytes={}", capacity_bytes);
 
-  PlacementHint hint{.zone_class = pb::ZONE_CLASS_OVERFLOW, .coding = pb::Coding()};
-  hint.coding->set_data_count(policy.data_count);
-  hint.coding->set_parity_count(policy.parity_count);
-  hint.coding->set_row_count(plan_.row_count);
-  ZS_CO_TRY(check_coding(*hint.coding));
   // The pin lasts until the last move has committed. Before that, the segment may have no reference.
-  ZS_CO_ASSIGN(const AllocatedSegment output,
-               co_await context_.range.get_allocator().allocate_segment(pb::SEGMENT_KIND_SURVIVOR, hint));
+  ZS_CO_ASSIGN(const AllocatedSegment output, co_await allocate_members(policy));
   segment_ = output.segment;
   std::ranges::sort(*segment_.mutable_replicas(), {}, &pb::Replica::member_index);
 
@@ -91,21 +77,42 @@ Task<Result<void>> CodedWriter::write_segment(CodingPolicy policy, std::map<Segm
     releaser_.reset_replicas(std::vector(segment_.replicas().begin(), segment_.replicas().end()));
     co_return written;
   }
-  layouts[segment_.segment_id()] = compute_layout();
   // A commit that fails may still be applied, so no member is reset from here on.
   co_return co_await commit_moves();
+}
+
+Task<Result<AllocatedSegment>> CodedWriter::allocate_members(CodingPolicy policy) {
+  PlacementHint hint{.zone_class = pb::ZONE_CLASS_OVERFLOW, .coding = pb::Coding()};
+  hint.coding->set_data_count(policy.data_count);
+  hint.coding->set_parity_count(policy.parity_count);
+  hint.coding->set_row_count(plan_.row_count);
+  ZS_CO_TRY(check_coding(*hint.coding));
+  const Semaphore::Permit lock = co_await allocation_mutex_.acquire();
+  SegmentAllocator& allocator = context_.range.get_allocator();
+  Result<AllocatedSegment> output = co_await allocator.allocate_segment(pb::SEGMENT_KIND_SURVIVOR, hint);
+  const pb::Segment& lender = victims_.at(first_victim_id_);
+  is_borrowed_ =
+      has_error(output, ErrorCode::kNoSpace) && lender.has_coding() && plan_.survivor_count >= first_survivor_count_;
+  if (!is_borrowed_) co_return output;
+  hint.zone_class = pb::ZONE_CLASS_RECLAIM;
+  for (const pb::Replica& member : lender.replicas()) {
+    if (is_collectable(context_, member)) hint.preferred_targets.push_back(member.target_id());
+  }
+  co_return co_await allocator.allocate_segment(pb::SEGMENT_KIND_SURVIVOR, hint);
 }
 
 // The digests follow from the plan alone. The members must match them, whatever their targets have copied.
 Task<> CodedWriter::describe_records() {
   std::vector<MemberDigest> digests(segment_.coding().data_count());
   double time_sum_ms = 0;
+  uint64_t used_bytes = 0;
   for (uint32_t record_number = 0; const auto& [survivor_index, is_repeat] : plan_.records) {
     const Survivor& survivor = survivors_[survivor_index];
     const uint32_t member_index = record_number / plan_.row_count;
     digests[member_index].add_record(compute_record_checksum(segment_.segment_id(), member_index,
                                                              record_number % plan_.row_count, survivor.content_hash));
     if (!is_repeat) {
+      used_bytes += survivor.get_footprint(segment_.block_size());
       segment_.set_chunk_metadata_bytes(segment_.chunk_metadata_bytes() + survivor.metadata_size);
       time_sum_ms += static_cast<double>(victims_.at(survivor.chunk.location.segment_id).data_time_ms());
     }
@@ -114,19 +121,9 @@ Task<> CodedWriter::describe_records() {
   for (const MemberDigest& digest : digests) segment_.add_member_digests(digest.value);
   segment_.set_record_limit(plan_.records.size());
   segment_.set_chunk_count(plan_.survivor_count);
+  // Its padding would otherwise look like garbage, although a new segment would have the same.
+  if (plan_.survivor_count < survivors_.size()) segment_.set_full_bytes(used_bytes);
   segment_.set_data_time_ms(static_cast<int64_t>(time_sum_ms / static_cast<double>(plan_.survivor_count)));
-}
-
-// The segment counts as full. Its padding would otherwise look like garbage, and a new segment would have the same.
-SegmentLayout CodedWriter::compute_layout() const {
-  uint64_t used_bytes = 0;
-  uint64_t payload_bytes = 0;
-  for (const Survivor& survivor : std::span(survivors_).first(plan_.survivor_count)) {
-    used_bytes += survivor.get_footprint(segment_.block_size());
-    payload_bytes += survivor.chunk.location.length;
-  }
-  return {.record_overhead_bytes = static_cast<double>(used_bytes - payload_bytes) / segment_.chunk_count(),
-          .full_bytes = used_bytes};
 }
 
 uint32_t CodedWriter::get_freed_percent() const {
@@ -193,8 +190,11 @@ Task<Result<void>> CodedWriter::write_parity_members() {
   request.mutable_additional_destinations()->Add(first_parity + 1, segment_.replicas().end());
   *request.mutable_member_digests() = segment_.member_digests();
   request.set_freed_percent(get_freed_percent());
-  ZS_CO_ASSIGN(const auto reply, co_await context_.targets.call_responsive_target(
-                                     request.destination(), kCopyReplica, request, get_replica_copy_timeout(segment_)));
+  const auto copied = co_await context_.targets.call_responsive_target(request.destination(), kCopyReplica, request,
+                                                                       get_replica_copy_timeout(segment_));
+  // The error loses its detail, because a record that is missing here is not one of a victim.
+  if (!copied) co_return make_error(copied.error().code, "cannot write the parity: {}", copied.error().message);
+  const auto& reply = *copied;
   if (data_count + reply.message.member_digests_size() != segment_.replicas_size()) {
     co_return make_error(ErrorCode::kCorruption, "CopyReplica returned digest_count={}, expected {}",
                          reply.message.member_digests_size(), segment_.coding().parity_count());
@@ -207,19 +207,26 @@ Task<Result<void>> CodedWriter::write_parity_members() {
 
 Task<Result<void>> CodedWriter::commit_moves() {
   ZS_PROBE("coding.members_checked");
-  for (uint32_t record_number = 0; record_number < plan_.records.size();) {
-    const uint32_t first_record_number = record_number;
-    std::vector<LiveChunk> chunks;
-    while (record_number < plan_.records.size() && chunks.size() < kMovesPerCommit) {
-      const auto [survivor_index, is_repeat] = plan_.records[record_number++];
-      if (is_repeat) break;
-      chunks.push_back(std::move(survivors_[survivor_index].chunk));
-    }
-    if (chunks.empty()) continue;
-    ZS_CO_TRY(co_await context_.range.commit_moves(segment_, first_record_number, std::move(chunks)));
+  if (is_borrowed_) {
+    ZS_PROBE("coding.segment_borrowed");
+    ZS_CO_TRY(co_await commit_survivors(0, first_survivor_count_, SIZE_MAX));
+  }
+  ZS_CO_TRY(co_await commit_survivors(is_borrowed_ ? first_survivor_count_ : 0, plan_.survivor_count, kMovesPerCommit));
+  ZS_PROBE("coding.segment_written");
+  co_return {};
+}
+
+// Moves the survivors whose indexes are in [first_index, end_index), in the order of their new record numbers.
+Task<Result<void>> CodedWriter::commit_survivors(size_t first_index, size_t end_index, size_t max_move_count) {
+  std::vector<ChunkMove> moves;
+  for (uint32_t record_number = 0; record_number < plan_.records.size(); ++record_number) {
+    const auto [index, is_repeat] = plan_.records[record_number];
+    if (!is_repeat && index >= first_index && index < end_index)
+      moves.push_back({std::move(survivors_[index].chunk), record_number});
+    if (moves.empty() || (moves.size() < max_move_count && record_number + 1 < plan_.records.size())) continue;
+    ZS_CO_TRY(co_await context_.range.commit_moves(segment_, std::exchange(moves, {})));
     ZS_PROBE("coding.moves_committed");
   }
-  ZS_PROBE("coding.segment_written");
   co_return {};
 }
 

@@ -9,7 +9,6 @@
 #include "maintenance/row_plan.h"
 #include "maintenance/segment_releaser.h"
 #include "maintenance/survivor_list.h"
-#include "maintenance/victim_score.h"
 
 namespace zonestore {
 
@@ -17,10 +16,6 @@ struct ListedVictim {
   pb::Segment segment;
   std::vector<Survivor> survivors;
 };
-
-// Returns the policy that GC follows now: the configured one, with data_count lowered to what the failure domains with
-// free zones hold. Returns nothing if coding is off, the range's cluster version lacks it, or too few domains remain.
-std::optional<CodingPolicy> get_usable_coding_policy(const MaintenanceContext& context);
 
 // Returns `policy` with the smallest data_count that holds the survivors, or with its own. Returns nothing if three
 // replicas take no more zones, or the first survivor cannot be coded.
@@ -31,32 +26,44 @@ std::optional<CodingPolicy> fit_coding_policy(const MaintenanceContext& context,
 //
 // No move is logged before every member is durable and checked. So a failure before then leaves only orphans, and the
 // victims keep all their replicas until the last of their moves has committed.
+//
+// If it gets no zones of ZONE_CLASS_OVERFLOW, it borrows them on the targets of the first victim, provided that this is
+// coded and will be empty. That victim's moves then commit together.
 class CodedWriter {
  public:
-  // Victims are emptied in their order.
-  CodedWriter(const MaintenanceContext& context, const SegmentReleaser& releaser, std::vector<ListedVictim> victims);
+  // Victims are emptied in their order. Writers that share `allocation_mutex` do not divide the last zones, which would
+  // make all of them fail.
+  CodedWriter(const MaintenanceContext& context, const SegmentReleaser& releaser, Semaphore& allocation_mutex,
+              std::vector<ListedVictim> victims);
 
-  // Call it once. Adds the new segment to `layouts`.
-  Task<Result<void>> write_segment(CodingPolicy policy, std::map<SegmentId, SegmentLayout>& layouts);
+  // Call it once. It fails if a zone has larger blocks than both `block_size` and the victims.
+  Task<Result<void>> write_segment(CodingPolicy policy, uint32_t block_size);
+  // The largest among the allocated zones, or 0.
+  uint32_t get_block_size() const { return segment_.block_size(); }
 
  private:
   const RowPlan::Record& get_record(uint32_t member_index, uint32_t row_index) const {
     return plan_.records[(member_index * plan_.row_count) + row_index];
   }
   Task<> describe_records();
-  SegmentLayout compute_layout() const;
+  Task<Result<AllocatedSegment>> allocate_members(CodingPolicy policy);
   uint32_t get_freed_percent() const;
   Task<Result<void>> write_members(uint32_t planned_block_size);
   Task<Result<void>> write_data_member(pb::Replica member);
   Task<Result<void>> write_parity_members();
   Task<Result<void>> commit_moves();
+  Task<Result<void>> commit_survivors(size_t first_index, size_t end_index, size_t max_move_count);
 
   const MaintenanceContext& context_;
   const SegmentReleaser& releaser_;
+  Semaphore& allocation_mutex_;
   std::map<SegmentId, pb::Segment> victims_;
   std::vector<Survivor> survivors_;
+  SegmentId first_victim_id_ = 0;
+  size_t first_survivor_count_ = 0;  // Of the first victim.
   RowPlan plan_;
   pb::Segment segment_;  // The output. Its replicas are in the order of their member indexes.
+  bool is_borrowed_ = false;
   bool has_failed_member_ = false;
 };
 

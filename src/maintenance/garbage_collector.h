@@ -1,19 +1,11 @@
 #pragma once
 
 #include <deque>
-#include <map>
-#include <optional>
 #include <set>
-#include <vector>
 
-#include "maintenance/coded_writer.h"
-#include "maintenance/conversion_pool.h"
-#include "maintenance/maintenance_context.h"
-#include "maintenance/segment_releaser.h"
-#include "maintenance/shared_segments.h"
-#include "maintenance/survivor_writer.h"
-#include "maintenance/triple_counts.h"
-#include "maintenance/victim_score.h"
+#include "maintenance/evacuator.h"
+#include "maintenance/group_builder.h"
+#include "maintenance/victim_scanner.h"
 
 namespace zonestore {
 
@@ -31,7 +23,7 @@ class GarbageCollector {
   // Moves this range's records out of a segment that its primary range has chosen as a victim, or cannot repair.
   void request_evacuation(SegmentId segment_id);
   bool is_evacuating(SegmentId segment_id) const {
-    return active_ids_.contains(segment_id) || std::ranges::count(requested_ids_, segment_id) > 0;
+    return table_.get_active_ids().contains(segment_id) || std::ranges::count(requested_ids_, segment_id) > 0;
   }
   // Moves the live records of `segment` to new segments on the targets of `key`, even if that takes more zones.
   Task<> rewrite_segment(pb::Segment segment, OutputKey key);
@@ -39,73 +31,31 @@ class GarbageCollector {
   Task<> evacuate_backing_replica(SegmentId backing_id);
 
   // True if no range refers to the segment. Requires: this range is its primary.
-  bool is_dead(const pb::Segment& segment) const;
-  const pb::GcSummary& get_summary() const { return summary_; }
+  bool is_dead(const pb::Segment& segment) const { return scanner_.is_dead(segment); }
+  const pb::GcSummary& get_summary() const { return scanner_.get_summary(); }
 
  private:
-  // The victims of one evacuation.
-  struct Group {
-    std::vector<pb::Segment> victims;
-    OutputKey key;
-    size_t output_count = 0;
-    double utilization = 0;
-    size_t requested_count = 0;  // The first victims, whose survivors are copied even if that frees no space.
-    bool is_conversion = false;  // It has no key, and is only worth copying into a coded segment.
-  };
-  // Victims may form a group if they have the same key. A victim that must be evacuated alone adds its segment id.
-  using CandidateMap = std::map<std::pair<OutputKey, std::optional<SegmentId>>, std::vector<Victim>>;
-  struct ScanResult;
-
-  Task<> refresh_candidates();
-  void evaluate_segment(const pb::Segment& segment, ScanResult& scan);
-  double get_live_fraction(const pb::Segment& segment, const PeerUsage& peers) const;
-  double get_utilization(const pb::Segment& segment, const PeerUsage& peers) const;
   // Returns the time until the next group is due.
   Duration start_evacuations();
+  void start_conversions();
   bool has_evacuation_slot() const;
-  void start_evacuation(Group group);
-  bool is_groupable(const pb::Segment& segment) const;
-  bool is_available(SegmentId segment_id) const;
-  void add_victim(Group& group, const pb::Segment& segment);
-  void fill_last_output(Group& group);
-  std::pair<CandidateMap::iterator, GroupPlan> find_best_group();
-  Group take_group(CandidateMap::iterator entry, const GroupPlan& plan);
-  Group take_requested_group();
-  Group take_conversion_group();
-  std::optional<CodingPolicy> get_coding_policy() const;
-  Group make_rewrite_group(pb::Segment segment, const OutputKey& key);
-  Task<> collect_segments(Group group);
-  Task<Result<void>> evacuate_victims(const Group& group);
-  Task<Result<void>> evacuate_chunks(const Group& group);
-  size_t count_replicated_outputs(const Group& group) const;
-  Task<Result<void>> write_coded_segment(CodingPolicy policy, std::vector<ListedVictim> victims);
-  Task<Result<void>> remove_backing_extents(pb::Segment segment, SegmentId backing_id);
-  void measure_layout(const pb::Segment& victim, std::span<const Survivor> survivors);
+  void start_evacuation(VictimGroup group);
+  Task<> collect_segments(VictimGroup group);
 
   const MaintenanceContext& context_;
-  SharedSegments& shared_;
   SegmentReleaser& releaser_;
   Condition& evacuation_ended_;
+  VictimTable table_{context_};
   TripleCounts triples_{context_};
-  std::map<SegmentId, SegmentLayout> layouts_;
+  VictimScanner scanner_;
+  GroupBuilder builder_{context_, table_, triples_};
+  Evacuator evacuator_;
 
-  pb::GcSummary summary_;
-  double garbage_bytes_ = 0;
-  CandidateMap candidates_;  // In descending order of score.
-  ConversionPool conversions_;
-  TimePoint next_coding_time_;  // GC writes replicas until then.
-  bool can_code_ = false;       // At the start of the last scan.
   std::deque<SegmentId> requested_ids_;
-  std::set<SegmentId> active_ids_;
-  std::multiset<OutputKey> running_keys_;  // One per evacuation.
-  double victim_debt_ = 0;                 // The next group starts when it has fallen to 0.
+  std::multiset<OutputKey> running_keys_;  // One per evacuation, other than the conversions.
+  size_t conversion_count_ = 0;
+  double victim_debt_ = 0;  // The next group starts when it has fallen to 0.
   TimePoint debt_time_;
-  std::set<SegmentId> failed_ids_;     // Evacuated alone, so that an unreadable or uncodable one blocks no other.
-  std::set<SegmentId> oversized_ids_;  // Their survivors did not fit in a borrowed output.
-  std::map<SegmentId, TimePoint> retry_times_;  // Victims that are not chosen again before a time.
-  uint64_t evicted_tail_garbage_ = 0;           // The dead records in the log's tail when it was last evicted.
-  TimePoint next_eviction_time_;
-  TimePoint next_relocation_time_;  // Scans skip checkpoint segments until then.
   Condition work_available_;
   TaskScope scope_;
 };

@@ -13,6 +13,9 @@ struct OutputKey {
   // Set if GC works without this target. The victim's replica there then remains the third copy of the survivors.
   std::optional<uint32_t> deferred_target_id;
 
+  // The survivors get one coded segment, whose targets placement chooses. The other fields are then unset.
+  bool is_coded = false;
+
   auto operator<=>(const OutputKey&) const = default;
 };
 

@@ -43,9 +43,10 @@ double estimate_utilization(const pb::Segment& segment, SegmentUsage usage, cons
   const uint64_t capacity_bytes = output_zone_capacity == 0
                                       ? segment.capacity_bytes()
                                       : get_replica_capacity(output_zone_capacity, segment.block_size());
+  const uint64_t full_bytes = layout && layout->full_bytes ? *layout->full_bytes : segment.full_bytes();
   const double max_record_count =
-      layout && layout->full_bytes && capacity_bytes == segment.capacity_bytes()
-          ? static_cast<double>(*layout->full_bytes) / footprint
+      full_bytes > 0 && capacity_bytes == segment.capacity_bytes()
+          ? static_cast<double>(full_bytes) / footprint
           : std::floor(static_cast<double>(capacity_bytes) / footprint) * RedundancyScheme(segment).get_data_count();
   return record_count / std::max(record_count, max_record_count);
 }
@@ -57,21 +58,24 @@ double compute_victim_score(VictimPolicy policy, double utilization, int64_t age
                     kMaxVictimScore);
 }
 
-GroupPlan plan_group(std::span<const Victim> victims, size_t max_victim_count, double max_output_count) {
+GroupPlan plan_group(std::span<const Victim> victims, size_t max_victim_count, double max_output_count,
+                     uint64_t max_record_count) {
   GroupPlan plan;
   GroupPlan prefix;
   uint64_t record_count = 0;
+  double filled_count = 0;
   for (const Victim& victim : victims.first(std::min(victims.size(), max_victim_count))) {
     record_count += victim.record_count;
     const bool fills_output = prefix.output_count > 0;
-    if (prefix.victim_count >= 2 && record_count > kMaxGroupRecordCount) break;
+    if (prefix.victim_count >= 2 && record_count > max_record_count) break;
     if (fills_output && (victim.score < victims[1].score - kGroupScoreRange ||
                          static_cast<double>(plan.output_count + 1) > max_output_count)) {
       break;
     }
     prefix.score += (victim.score - prefix.score) / static_cast<double>(++prefix.victim_count);
     prefix.utilization += victim.utilization;
-    prefix.output_count = static_cast<size_t>(prefix.utilization * (1 - kUtilizationError));
+    filled_count += victim.utilization * victim.output_ratio;
+    prefix.output_count = static_cast<size_t>(filled_count * (1 - kUtilizationError));
     if (!fills_output || prefix.output_count > plan.output_count) plan = prefix;
   }
   if (plan.utilization > 0) plan.output_count = std::max<size_t>(plan.output_count, 1);

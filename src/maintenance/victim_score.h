@@ -36,6 +36,7 @@ struct Victim {
   double score = 0;
   double utilization = 0;  // Of this range's records.
   uint32_t record_count = 0;
+  double output_ratio = 1;  // The outputs that it would fill at a utilization of 1.
 };
 
 // Bounds the memory of an evacuation, and allows eight zones of 1 GiB with chunks of 64 KiB.
@@ -50,6 +51,7 @@ struct GroupPlan {
 
 // Plans the evacuation of the longest prefix of `victims` that fills whole outputs and has similar scores.
 // Requires: `victims` is not empty, and its scores descend.
-GroupPlan plan_group(std::span<const Victim> victims, size_t max_victim_count, double max_output_count);
+GroupPlan plan_group(std::span<const Victim> victims, size_t max_victim_count, double max_output_count,
+                     uint64_t max_record_count = kMaxGroupRecordCount);
 
 }  // namespace zonestore

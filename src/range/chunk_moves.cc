@@ -33,12 +33,12 @@ Result<std::optional<LiveChunk>> identify_live_chunk(ObjectIndex& index, Segment
 }
 
 Result<std::vector<LogWrite>> plan_chunk_moves(ObjectIndex& index, std::span<const LogRecord* const> pending_drops,
-                                               const pb::Segment& destination, uint32_t first_record_number,
-                                               std::vector<LiveChunk> chunks) {
+                                               const pb::Segment& destination, std::vector<ChunkMove> moves) {
   std::vector<LogWrite> writes(1);
   size_t record_bytes = 0;
-  for (size_t chunk_index = 0; chunk_index < chunks.size(); ++chunk_index) {
-    LiveChunk& chunk = chunks[chunk_index];
+  for (size_t move_index = 0; move_index < moves.size(); ++move_index) {
+    ChunkMove& move = moves[move_index];
+    const LiveChunk& chunk = move.chunk;
     if (!index.is_chunk_live(chunk.location) || index.is_drop_pending(chunk.key, chunk.id) ||
         std::ranges::any_of(pending_drops, [&](const auto* record) { return drops_chunk(*record, chunk); })) {
       ZS_PROBE("gc.chunk_changed_during_copy");
@@ -48,11 +48,10 @@ Result<std::vector<LogWrite>> plan_chunk_moves(ObjectIndex& index, std::span<con
       writes.emplace_back();
       record_bytes = 0;
     }
-    std::vector<ChunkMove>& moves = writes.back().record.moves;
-    if (moves.empty()) moves.reserve(std::min(chunks.size() - chunk_index, kMaxRecordMoveBytes / kMaxEncodedMoveSize));
-    ChunkMove move{std::move(chunk), static_cast<uint32_t>(first_record_number + chunk_index)};
-    if (moves.empty() || !is_same_stream(moves.back(), move)) record_bytes += move.chunk.key.size();
-    moves.push_back(std::move(move));
+    std::vector<ChunkMove>& logged = writes.back().record.moves;
+    if (logged.empty()) logged.reserve(std::min(moves.size() - move_index, kMaxRecordMoveBytes / kMaxEncodedMoveSize));
+    if (logged.empty() || !is_same_stream(logged.back(), move)) record_bytes += chunk.key.size();
+    logged.push_back(std::move(move));
     record_bytes += kMaxEncodedMoveSize;
   }
   for (LogWrite& write : writes) *write.record.get_or_create_message().add_put_segments() = destination;

@@ -12,10 +12,9 @@ namespace zonestore {
 Result<std::optional<LiveChunk>> identify_live_chunk(ObjectIndex& index, SegmentId segment_id,
                                                      const pb::RecordHeader& record);
 
-// Returns at least one record. Together they move each of `chunks` that is still at its location, and that none of
-// `pending_drops` will remove, to its copy in `destination`.
+// Returns at least one record. Together they make each of `moves` to `destination` whose chunk is still at its
+// location, and will not be removed by one of `pending_drops`.
 Result<std::vector<LogWrite>> plan_chunk_moves(ObjectIndex& index, std::span<const LogRecord* const> pending_drops,
-                                               const pb::Segment& destination, uint32_t first_record_number,
-                                               std::vector<LiveChunk> chunks);
+                                               const pb::Segment& destination, std::vector<ChunkMove> moves);
 
 }  // namespace zonestore

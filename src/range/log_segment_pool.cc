@@ -125,6 +125,7 @@ void LogSegmentPool::retire_segment(SegmentId segment_id) {
   if (entry == segments.end()) return;
   const WritableSegment& segment = **entry;
   table_.set_state(segment_id, SegmentState::kRetired);
+  if (segment.age_class != AgeClass::kAny) table_.set_age_class(segment_id, segment.age_class);
   retired_[segment_id] = {.highest_lsn = segment.highest_lsn,
                           .is_borrowed = segment.is_borrowed(),
                           .may_hold_zones = segment.used_bytes > 0};

@@ -339,6 +339,10 @@ bool Range::was_bucket_closed(uint64_t bucket_id) const { return parts_->state.i
 bool Range::is_epoch_recorded() const { return parts_->rebuild_guard.is_epoch_recorded(); }
 void Range::request_checkpoint() { parts_->checkpointer.request_checkpoint(); }
 
+AgeClass Range::get_age_class(SegmentId segment_id) const {
+  return parts_->state.get_segment_table().get_age_class(segment_id);
+}
+
 bool Range::is_in_root(SegmentId segment_id) const { return parts_->state.get_segment_table().is_in_root(segment_id); }
 
 bool Range::is_referenced(SegmentId segment_id) const {
@@ -362,10 +366,9 @@ Result<std::optional<LiveChunk>> Range::find_live_chunk(SegmentId segment_id, co
   return identify_live_chunk(get_index(), segment_id, record);
 }
 
-Task<Result<void>> Range::commit_moves(pb::Segment destination, uint32_t first_record_number,
-                                       std::vector<LiveChunk> chunks) {
-  ZS_CO_ASSIGN(std::vector<LogWrite> writes, plan_chunk_moves(get_index(), parts_->log.list_pending_drops(),
-                                                              destination, first_record_number, std::move(chunks)));
+Task<Result<void>> Range::commit_moves(pb::Segment destination, std::vector<ChunkMove> moves) {
+  ZS_CO_ASSIGN(std::vector<LogWrite> writes,
+               plan_chunk_moves(get_index(), parts_->log.list_pending_drops(), destination, std::move(moves)));
   writes.back().pin = parts_->allocator.pin_segment(destination.segment_id());
   co_return co_await parts_->log.commit_records(std::move(writes));
 }

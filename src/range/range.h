@@ -12,6 +12,7 @@
 #include "protocol/cluster_version.h"
 #include "protocol/range.pb.h"
 #include "protocol/target.pb.h"
+#include "range/age_classifier.h"
 #include "range/range_config.h"
 #include "range/write_admission.h"
 
@@ -69,6 +70,8 @@ class Range {
   bool was_bucket_closed(uint64_t bucket_id) const;
   // True for log and manifest segments that the root lists, or may soon list. They are neither collected nor repaired.
   bool is_in_root(SegmentId segment_id) const;
+  // See SegmentTable::get_age_class().
+  AgeClass get_age_class(SegmentId segment_id) const;
   // True if the index, the root, the installed checkpoint or a pin refers to the segment, if a rebuild of etcd may need
   // it, or if usage is not yet exact.
   // For an entry of the table, or a segment of an earlier epoch, false is permanent unless the caller pins it again.
@@ -87,8 +90,8 @@ class Range {
 
   // Returns the chunk in `record` if the index locates it there. Requires: get_index().has_exact_usage().
   Result<std::optional<LiveChunk>> find_live_chunk(SegmentId segment_id, const pb::RecordHeader& record);
-  // Adds or updates `destination`, and moves chunks[i] to its record first_record_number + i unless it has changed.
-  Task<Result<void>> commit_moves(pb::Segment destination, uint32_t first_record_number, std::vector<LiveChunk> chunks);
+  // Adds or updates `destination`, and moves the chunks that have not changed. All commit together.
+  Task<Result<void>> commit_moves(pb::Segment destination, std::vector<ChunkMove> moves);
   // Replaces the replicas of each entry whose replica_version is lower.
   Task<Result<void>> commit_segments(std::vector<pb::Segment> segments);
   // Removes the entries. Fails with kConflict, and no effect, if any is referenced. With or without ids,

@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "format/record_limits.h"
 #include "protocol/segment.pb.h"
+#include "range/age_classifier.h"
 
 namespace zonestore {
 
@@ -43,8 +44,18 @@ class SegmentTable {
   // Counts the record in its segment's entry, if the table has that.
   void add_record(RecordLocation location, size_t metadata_size);
   // Keeps the state, because a replayed release may be newer than the manifest of a rebuilt root.
-  void remove_segment(SegmentId segment_id) { segments_.erase(segment_id); }
+  void remove_segment(SegmentId segment_id) {
+    segments_.erase(segment_id);
+    age_classes_.erase(segment_id);
+  }
   std::map<SegmentId, pb::Segment> take_segments() { return std::exchange(segments_, {}); }
+
+  // It is not stored, so it is kAny except for the log segments of this epoch.
+  AgeClass get_age_class(SegmentId segment_id) const {
+    const auto entry = age_classes_.find(segment_id);
+    return entry == age_classes_.end() ? AgeClass::kAny : entry->second;
+  }
+  void set_age_class(SegmentId segment_id, AgeClass age_class) { age_classes_[segment_id] = age_class; }
 
   SegmentState get_state(SegmentId segment_id) const {
     const auto entry = states_.find(segment_id);
@@ -61,6 +72,7 @@ class SegmentTable {
  private:
   std::map<SegmentId, pb::Segment> segments_;
   boost::unordered_flat_map<SegmentId, SegmentState> states_;  // Except kClosed.
+  boost::unordered_flat_map<SegmentId, AgeClass> age_classes_;
 };
 
 }  // namespace zonestore

@@ -44,8 +44,7 @@ void add_kind_flags(CLI::App& app, RunKind& kind) {
   app.add_flag("--rebuilds", kind.focus.loses_coordinator, "Lose and rebuild etcd in every run");
   app.add_flag("--full", kind.focus.fills_cluster, "Fill the cluster to 85% or more in every run");
   app.add_flag("--upgrades", kind.focus.upgrades_cluster, "Start at cluster version 1, and finalize during the faults");
-  app.add_flag("--coded", kind.focus.codes_segments, "Convert closed segments to a code of 2+2, 4+2 or 3+3")
-      ->excludes("--full");
+  app.add_flag("--coded", kind.focus.codes_segments, "Convert closed segments to a code of 2+2, 4+2 or 3+3");
 }
 
 void add_options(CLI::App& app, Options& options) {

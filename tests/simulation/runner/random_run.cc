@@ -16,7 +16,7 @@ namespace {
 constexpr Duration kFailoverTimeout = 10s;
 // For repair, scrubbing and GC, whose intervals are a few seconds here.
 constexpr Duration kMaintenanceTimeout = 180s;
-constexpr uint64_t kMaxFillBytes = uint64_t{24} << 20;
+constexpr double kMaxFillBytes = 24 << 20;  // A code raises it along with the capacity.
 // That a round of faults ends with a power loss on every node.
 constexpr double kOutageProbability = 0.2;
 constexpr std::array kDestructiveFaults{"drive_failure",       "wipe",          "target_loss", "rollback",
@@ -31,7 +31,7 @@ struct RunConfig {
   FaultConfig faults;
   Duration fault_duration{};
   int round_count = 1;
-  double fill_fraction = 0;  // Of the usable capacity. At 1, the cluster is filled until it refuses writes.
+  double fill_fraction = 0;  // Of the capacity for three replicas. The fill ends early if writes are refused.
   bool restores_coordinator = false;
   int rebuild_count = 0;
   bool has_two_domain_round = false;
@@ -39,7 +39,7 @@ struct RunConfig {
 };
 
 // The cluster has up to two more failure domains than the code has members, and enough data for several conversions.
-void enable_coding(Random& random, RunConfig& config) {
+void enable_coding(Random& random, RunConfig& config, bool fills_cluster) {
   ClusterConfig& cluster = config.cluster;
   const CodingPolicy policy = random.draw_value<CodingPolicy>({{2, 2}, {4, 2}, {3, 3}});
   cluster.coding_policy = policy;
@@ -47,8 +47,10 @@ void enable_coding(Random& random, RunConfig& config) {
       std::max<size_t>(5, policy.data_count + policy.parity_count + random.draw_integer(0, 2));
   cluster.target_count = cluster.failure_domain_count + random.draw_value({0, 0, 2});
   cluster.geometry.zone_capacity_bytes = 256 << 10;
-  cluster.geometry.zone_count = 2 + (random.draw_integer(48, 96) / cluster.drive_count);
-  config.fill_fraction = random.draw_value({0.05, 0.1, 0.2});
+  const uint64_t target_zone_count = fills_cluster ? random.draw_integer(28, 40) : random.draw_integer(48, 96);
+  cluster.geometry.zone_count = 2 + (target_zone_count / cluster.drive_count);
+  const double capacity_ratio = static_cast<double>(kReplicaCount * policy.data_count) / policy.get_member_count();
+  config.fill_fraction = fills_cluster ? capacity_ratio * config.fill_fraction : random.draw_value({0.05, 0.1, 0.2});
 }
 
 RunConfig draw_run_config(uint64_t seed, RunFocus focus) {
@@ -61,7 +63,7 @@ RunConfig draw_run_config(uint64_t seed, RunFocus focus) {
   if (focus.fills_cluster) config.fill_fraction = random.draw_value({0.85, 1.0});
   config.cluster = draw_cluster_config(random, /*has_minimal_capacity=*/config.fill_fraction > 0);
   if (focus.upgrades_cluster) config.cluster.cluster_version = kMinClusterVersion;
-  if (focus.codes_segments) enable_coding(random, config);
+  if (focus.codes_segments) enable_coding(random, config, focus.fills_cluster);
   config.workload = draw_workload_config(random, config.fault_duration);
   // With about one key per block, the directories would be larger than the index.
   IndexOptions& index = config.cluster.gateway.range.index;
@@ -157,7 +159,8 @@ class RandomRun {
     if (config_.keep_duration > 0s) co_await kept_workload_.set_keep_duration(config_.keep_duration);
     begin_phase("fill");
     const double capacity_bytes = static_cast<double>(config_.cluster.get_usable_bytes());
-    const uint64_t fill_bytes = std::min(kMaxFillBytes, static_cast<uint64_t>(capacity_bytes * config_.fill_fraction));
+    const uint64_t fill_bytes = static_cast<uint64_t>(
+        std::min(kMaxFillBytes * std::max(1.0, config_.fill_fraction), capacity_bytes * config_.fill_fraction));
     for (uint64_t written_bytes = 0; written_bytes < fill_bytes;) {
       const uint64_t size = random_.draw_integer(16 << 10, 128 << 10);
       const ObjectName name = workload_.add_key();

@@ -25,7 +25,7 @@ TEST(ChunkMovesTest, SkipsTheChunksOfAPendingDrop) {
   index.drop_stream(chunks[0].key, chunks[0].id);
   ASSERT_EQ(index.get_live_chunk_count(), 2);
 
-  const std::vector<LogWrite> writes = plan_chunk_moves(index, {}, {}, 0, chunks).value();
+  const std::vector<LogWrite> writes = plan_chunk_moves(index, {}, {}, {{chunks[0], 0}, {chunks[1], 1}}).value();
   ASSERT_EQ(writes.front().record.moves.size(), 1);
   EXPECT_EQ(writes.front().record.moves[0].chunk.id, chunks[1].id);
 }
