@@ -14,6 +14,12 @@ Task<Result<void>> run_rebuild(NodeEnvironment environment, RebuildOptions optio
   if (!report.incomplete_domains.empty()) {
     fmt::print("Missing or incomplete targets: {}\n", fmt::join(report.incomplete_domains, "; "));
   }
+  if (report.undecodable_segment_count > 0) {
+    fmt::print(
+        "Warning: {} coded segments have too few members to be decoded. Their chunks on the missing drives are "
+        "unreadable until those drives return.\n",
+        report.undecodable_segment_count);
+  }
   fmt::print(
       "All access keys are disabled. Start the gateways, and run `zonestore key enable ACCESS_KEY_ID` for each key.\n"
       "Revoked credentials and removed keys stay invalid, unless etcd was lost under version 0.1.0.\n");

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <map>
 #include <set>
-#include <utility>
 
 #include "maintenance/maintenance_config.h"
 #include "maintenance/space_monitor.h"
@@ -30,15 +29,6 @@ struct MaintenanceContext : SegmentServices {
   }
 
   CodingPolicy get_coding_policy() const { return decode_coding_policy(view.get_coding_policy()); }
-
-  // True if the segment is coded, and has more members or fewer parity members than the policy. An unknown policy
-  // permits every segment.
-  bool is_outdated(const pb::Segment& segment) const {
-    const CodingPolicy policy = get_coding_policy();
-    return segment.has_coding() && view.get_coding_policy().version() > 0 &&
-           (std::cmp_greater(segment.replicas_size(), policy.get_member_count()) ||
-            segment.coding().parity_count() < policy.parity_count);
-  }
 
   // True if another range may refer to the segment.
   bool is_shared(const pb::Segment& segment) const {

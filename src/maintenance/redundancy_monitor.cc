@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "cluster/node_id.h"
+#include "maintenance/segment_recoder.h"
 #include "protocol/backing_extents.h"
 #include "segment/restarted_target.h"
 
@@ -79,7 +80,7 @@ void RedundancyMonitor::scan_segment(const pb::Segment& segment, RedundancyScan&
   }
   count_copies(segment, plan, report);
   if (!plan.replaced_indexes.empty()) scan.repairable_ids.push_back(segment.segment_id());
-  if (context_.is_outdated(segment)) scan.outdated_ids.push_back(segment.segment_id());
+  if (needs_recoding(context_.view, segment)) scan.recoded_ids.push_back(segment.segment_id());
 }
 
 void RedundancyMonitor::count_copies(const pb::Segment& segment, const ReplacementPlan& plan, pb::RangeReport& report) {

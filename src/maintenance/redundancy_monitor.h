@@ -15,7 +15,7 @@ struct RedundancyScan {
   pb::RangeReport report;                 // Only the fields about segments.
   std::map<uint32_t, double> live_zones;  // By target id.
   std::vector<SegmentId> repairable_ids;  // This range is their primary, and they have a replica to replace.
-  std::vector<SegmentId> outdated_ids;    // Likewise, and the coding policy does not permit them.
+  std::vector<SegmentId> recoded_ids;     // Likewise, and needs_recoding() holds.
 };
 
 // Counts the copies and the live bytes of a range's segments, and releases the dead ones that would need a repair.

@@ -69,6 +69,7 @@ class RangeReplay {
     const std::vector<const pb::Segment*> segments = list_primary_segments();
     for (const pb::Segment* segment : segments) {
       add_drives(*segment);
+      if (segment->has_coding() && count_found_copies(*segment) == 0) ++range_.undecodable_segment_count;
       add_outdated_drives(*segment);
     }
     // Only the whole index shows which segments are dead. If it cannot be loaded, the drives stay outdated.
@@ -231,6 +232,17 @@ class RangeReplay {
     // Repair may have replaced a backing replica in its own segment.
     for (const pb::BackingExtent& extent : segment.backing_extents())
       range_.target_ids[extent.source().drive_id()] = extent.source().target_id();
+  }
+
+  // A replica counts only if its zone header names the member that the table lists it as.
+  int count_found_copies(const pb::Segment& segment) const {
+    const auto found = inventory_.segments.find(segment.segment_id());
+    if (found == inventory_.segments.end()) return 0;
+    return RedundancyScheme(segment).count_copies([&](const pb::Replica& replica) {
+      return std::ranges::any_of(found->second.replicas, [&](const FoundReplica& copy) {
+        return copy.name.replica_id() == replica.replica_id() && copy.name.member_index() == replica.member_index();
+      });
+    });
   }
 
   // Only the checkpoint's record_limit is binding: the last records of the log may never have had three copies.

@@ -23,6 +23,7 @@ struct RebuiltRange {
   std::set<SegmentId> primary_checkpoint_ids;  // The checkpoint segments that it lists as their primary.
   std::set<SegmentId> shared_checkpoint_ids;   // Those of other primaries that hold its manifests or index blocks.
   pb::CodingPolicy coding_policy;
+  size_t undecodable_segment_count = 0;  // See RebuildReport.
 };
 
 // Finds the ranges, then opens their checkpoints and replays their logs as the next owners will. It writes nothing.

@@ -225,6 +225,7 @@ class RebuildAttempt {
     ZS_CO_ASSIGN(ranges_, std::move(ranges));
     report_.range_count = ranges_.size();
     report_.segment_count = inventory_.segments.size();
+    for (const RebuiltRange& range : ranges_) report_.undecodable_segment_count += range.undecodable_segment_count;
     co_return check_coverage(inventory_.drive_ids, /*has_segment_tables=*/true);
   }
 

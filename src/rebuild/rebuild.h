@@ -29,6 +29,7 @@ struct RebuildReport {
   uint64_t cluster_id = 0;
   size_t range_count = 0;
   size_t segment_count = 0;
+  size_t undecodable_segment_count = 0;  // Coded ones of which fewer than data_count members were found.
   std::vector<std::string> bucket_names;
   std::vector<std::string> incomplete_domains;  // See TargetCoverage.
 };

@@ -55,6 +55,7 @@ void add_report(ZoneInventory& inventory, AttributeMap& attributes, ZoneReport r
     segment.replicas.reserve(kReplicaCount);
     segment.replicas.push_back(
         {entry.replica(), entry.lsn_limit(), entry.record_limit(), entry.damaged(), entry.header().is_repair_copy()});
+    segment.replicas.back().name.set_member_index(entry.header().member_index());
     std::ranges::sort(segment.replicas, {}, [](const FoundReplica& replica) {
       return std::tuple(replica.is_damaged, ~replica.record_limit, replica.is_repair_copy, replica.name.replica_id());
     });

@@ -38,6 +38,7 @@ class PeerCaller {
   bool is_responsive(uint32_t target_id) const;
   // Makes the target the last choice among sources.
   void mark_unresponsive(uint32_t target_id) { failed_target_ids_.insert(target_id); }
+  const std::set<uint32_t>& get_failed_target_ids() const { return failed_target_ids_; }
 
  private:
   Result<std::string> resolve_address(uint32_t target_id);

@@ -3,9 +3,16 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "target/row_decoder.h"
 
 namespace zonestore {
+namespace {
+
+// A target that is up but silent delays one reconstruction per interval, instead of each.
+constexpr Duration kAvoidanceDuration = 1s;
+// A reader bounds the bytes of a request, so one with more rows has smaller records.
+constexpr size_t kMaxCountedRowCount = 32;
+
+}  // namespace
 
 void ReconstructionService::register_handlers(RpcDispatcher& dispatcher) {
   dispatcher.register_handler(kReconstructRecords, [this](pb::ReconstructRecordsRequest request, const BufferChain&) {
@@ -32,11 +39,7 @@ Task<Result<WithPayload<ReadExtentsResponse>>> ReconstructionService::reconstruc
   // After GC has released the segment, the reader must learn that without waiting for a silent member. If only this
   // member is gone, and the rest suffice without the record's own, then they include another parity member to ask.
   const bool is_absent = is_own_member_absent(segment);
-  if (!is_absent) {
-    PeerCaller peers(context_, transport_, view_);
-    RowDecoder decoder(context_.runtime, peers, segment, request.is_background());
-    co_await decoder.decode_rows(reads);
-  }
+  if (!is_absent) co_await decode_rows(request, reads);
 
   WithPayload<ReadExtentsResponse> reply;
   for (size_t index = 0; index < reads.size(); ++index) {
@@ -49,6 +52,21 @@ Task<Result<WithPayload<ReadExtentsResponse>>> ReconstructionService::reconstruc
     reply.payload.append(record->payload);
   }
   co_return reply;
+}
+
+Task<> ReconstructionService::decode_rows(const pb::ReconstructRecordsRequest& request, std::span<RowRead> reads) {
+  Runtime& runtime = context_.runtime;
+  const Semaphore::Permit permit = co_await input_slots_.acquire(std::min(reads.size(), kMaxCountedRowCount) *
+                                                                 request.segment().coding().data_count());
+  std::erase_if(avoidance_end_times_, [&](const auto& entry) { return entry.second <= runtime.get_time(); });
+  PeerCaller peers(context_, transport_, view_);
+  for (const auto& [target_id, end_time] : avoidance_end_times_) peers.mark_unresponsive(target_id);
+  const std::set<uint32_t> avoided_ids = peers.get_failed_target_ids();
+  RowDecoder decoder(runtime, peers, request.segment(), request.is_background());
+  co_await decoder.decode_rows(reads);
+  for (const uint32_t target_id : peers.get_failed_target_ids()) {
+    if (!avoided_ids.contains(target_id)) avoidance_end_times_[target_id] = runtime.get_time() + kAvoidanceDuration;
+  }
 }
 
 bool ReconstructionService::is_own_member_absent(const pb::Segment& segment) const {

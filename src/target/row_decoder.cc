@@ -13,6 +13,8 @@ namespace {
 // Another member is asked in addition after this long.
 constexpr Duration kForegroundHedgeDelay = 60ms;
 constexpr Duration kBackgroundHedgeDelay = 500ms;
+// Decoding this much input takes about 0.2 ms, and log appends run in between.
+constexpr uint64_t kInputBytesPerTurn = uint64_t{1} << 20;
 
 }  // namespace
 
@@ -44,7 +46,10 @@ Task<> RowDecoder::decode_rows(std::span<RowRead> reads) {
   }
   scope.cancel_tasks();
 
-  for (RowRead& read : reads) {
+  const uint64_t rows_per_turn = 1 + (reads.size() * kInputBytesPerTurn / (read_bytes_ + 1));
+  for (uint64_t row_count = 0; RowRead & read : reads) {
+    if (row_count > 0 && row_count % rows_per_turn == 0) co_await runtime_.yield();
+    ++row_count;
     if (!has_enough_records(read)) {
       ZS_PROBE("decoder.too_few_members");
     } else if (const Result<void> completed = codec_.complete_row(read.row_index, read.row, read.members); !completed) {

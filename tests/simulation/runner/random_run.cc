@@ -35,6 +35,7 @@ struct RunConfig {
   bool restores_coordinator = false;
   int rebuild_count = 0;
   bool has_two_domain_round = false;
+  bool switches_coding = false;
   Duration keep_duration{};  // Of the main bucket.
 };
 
@@ -43,6 +44,7 @@ void enable_coding(Random& random, RunConfig& config, bool fills_cluster) {
   ClusterConfig& cluster = config.cluster;
   const CodingPolicy policy = random.draw_value<CodingPolicy>({{2, 2}, {4, 2}, {3, 3}});
   cluster.coding_policy = policy;
+  config.switches_coding = random.draw_boolean(0.5);
   cluster.failure_domain_count =
       std::max<size_t>(5, policy.data_count + policy.parity_count + random.draw_integer(0, 2));
   cluster.target_count = cluster.failure_domain_count + random.draw_value({0, 0, 2});
@@ -377,7 +379,19 @@ class RandomRun {
   void start_clients(TaskScope& scope) {
     scope.spawn(workload_.run_clients(config_.fault_duration));
     if (config_.cluster.cluster_version < kMaxClusterVersion && !is_finalized_) scope.spawn(finalize_upgrade());
+    if (config_.switches_coding) scope.spawn(switch_coding());
     scope.spawn(kept_workload_.run_administrator(config_.fault_duration));
+  }
+
+  // The controller refuses a code for which the cluster lacks failure domains or space at that moment.
+  Task<> switch_coding() {
+    Process& process = cluster_.get_client_process();
+    const TimePoint end_time = process.get_time() + config_.fault_duration;
+    while (process.get_time() < end_time) {
+      std::ignore = co_await cluster_.get_admin_client().set_coding_policy(
+          random_.draw_value<CodingPolicy>({{}, {2, 2}, {3, 2}, {4, 2}, {3, 3}}));
+      co_await process.sleep_until(std::min(end_time, process.get_time() + random_.draw_duration(500ms, 8s)));
+    }
   }
 
   // A command that fails may still have started the finalization. Otherwise the next round repeats it.

@@ -121,7 +121,7 @@ TEST_F(CodedSegmentTest, RebuildSucceedsWithoutTwoMembers) {
   options.declares_loss = true;
   options.target_timeout = 5s;
   lose_coordinator();
-  expect_rebuild();
+  EXPECT_EQ(expect_rebuild().undecodable_segment_count, 0);
   expect_complete_trip();
 }
 

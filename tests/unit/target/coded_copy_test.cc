@@ -286,6 +286,15 @@ TEST_F(CompleteSegmentTest, ReconstructionBypassesASilentMember) {
   EXPECT_LT(runtime.get_time() - start_time, 100ms);
 }
 
+TEST_F(CompleteSegmentTest, OnlyTheFirstReconstructionWaitsForASilentMember) {
+  reset_members({0});
+  network.set_fault("target-2", Fault::kDropRequest);
+  EXPECT_EQ(reconstruct_records({7}), "P");
+  const TimePoint start_time = runtime.get_time();
+  EXPECT_EQ(reconstruct_records({8}), "P");
+  EXPECT_LT(runtime.get_time() - start_time, 20ms);
+}
+
 TEST_F(CompleteSegmentTest, UndecodableRecordIsUnknownUnlessTheOwnMemberIsAbsent) {
   reset_members({1, 2});
   corrupt_payload(segment.replicas(4), 1);
