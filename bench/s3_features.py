@@ -21,6 +21,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from support.cluster import Cluster, run_cluster
 from support.s3 import ISOLATION_VARIABLES, KIB, MIB, append_object, create_client, list_keys, read_object
+from support.sts import assume_role, create_sts_client, make_policy
 
 BUCKET = "features"
 
@@ -163,6 +164,30 @@ def measure_hot_key(session: Session) -> None:
     assert read_object(session.s3, BUCKET, "hot") in bodies
 
 
+def measure_sts(session: Session) -> None:
+    """boto3 issues only some hundred requests per second, so the last rows repeat signed requests over plain HTTP."""
+    cluster = session.cluster
+    sts = create_sts_client(cluster.endpoints[0], cluster.credentials)
+    requests: list[Any] = []
+    sts.meta.events.register("before-send", lambda request, **_: requests.append(request))
+
+    def issue_credentials(prefix: str) -> dict[str, str]:
+        return assume_role(sts, "vehicle", make_policy(BUCKET, prefix, "zonestore:AppendObject"))
+
+    issued = session.time_calls("AssumeRole with boto3", issue_credentials, [f"{index}/" for index in range(1000)])
+    append_object(create_client(cluster.endpoints[1], issued[7]), BUCKET, "7/trip", 0, b"a")
+    issue_credentials("é" * 500 + "/")
+
+    def repeat_request(request: Any) -> None:
+        with contextlib.closing(http.client.HTTPConnection(urlsplit(request.url).netloc)) as connection:
+            for _ in range(1000):
+                connection.request("POST", "/", request.body.encode(), dict(request.headers))
+                assert b"<SessionToken>" in connection.getresponse().read()
+
+    session.time_calls("1,000 AssumeRole, 4 clients", repeat_request, requests[:100], 4)
+    session.time_calls("1,000 AssumeRole for a prefix of 1,001 bytes", repeat_request, requests[-1:] * 20, 4)
+
+
 MEASUREMENTS = {
     "append-sizes": measure_append_sizes,
     "long-trip": measure_long_trip,
@@ -171,6 +196,7 @@ MEASUREMENTS = {
     "listing": measure_listing,
     "buckets": measure_buckets,
     "hot-key": measure_hot_key,
+    "sts": measure_sts,
 }
 
 

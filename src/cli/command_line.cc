@@ -276,12 +276,16 @@ void add_credential_commands(CLI::App& app) {
                     [](NodeEnvironment environment, const Settings& settings, const CLI::App&) {
                       return list_revocations(environment, settings);
                     });
-  add_admin_command(credential, "revoke", "Invalidate one credential",
-                    [](NodeEnvironment environment, const Settings& settings, const CLI::App& command) {
-                      return revoke_credential(environment, settings, get_text(command, "access_key_id"));
-                    })
-      ->add_option("access_key_id")
-      ->required();
+  CLI::App* revoke =
+      add_admin_command(credential, "revoke", "Invalidate one credential, or those of a session name",
+                        [](NodeEnvironment environment, const Settings& settings, const CLI::App& command) {
+                          if (command.count("--session-name") > 0)
+                            return revoke_session(environment, settings, get_text(command, "--session-name"));
+                          return revoke_credential(environment, settings, get_text(command, "access_key_id"));
+                        });
+  CLI::App* revoked = revoke->add_option_group("What to revoke")->require_option(1);
+  revoked->add_option("access_key_id");
+  revoked->add_option("--session-name", "All credentials that AssumeRole has issued under this name so far");
 }
 
 void add_deleted_commands(CLI::App& app) {

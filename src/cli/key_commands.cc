@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "cli/gateway_call.h"
 #include "cluster/admin_client.h"
+#include "cluster/cluster_record.h"
 #include "runtime/task_scope.h"
 #include "s3/auth/key_loader.h"
 #include "s3/auth/key_recorder.h"
@@ -18,32 +19,42 @@
 namespace zonestore {
 namespace {
 
-// Returns the keys of the running gateways' configuration files, without their secrets.
-Task<std::vector<AccessKey>> list_gateway_keys(NodeEnvironment environment, const pb::ClusterStatus& status) {
-  std::vector<AccessKey> keys;
+// Returns the responses of the running gateways, and warns with `consequence` about each that fails.
+Task<Result<std::vector<pb::CheckKeysResponse>>> check_gateway_keys(NodeEnvironment environment,
+                                                                    pb::CheckKeysRequest request,
+                                                                    std::string_view consequence) {
+  AdminClient admin(environment);
+  ZS_CO_ASSIGN(const pb::ClusterStatus status, co_await admin.get_status());
+  std::vector<pb::CheckKeysResponse> responses;
   TaskScope scope;
   for (const pb::ClusterStatus::Node& node : status.nodes()) {
     if (node.role() != "gateway" || node.state() == "down") continue;
     scope.spawn([&]() -> Task<> {
-      const auto reply = co_await call_rpc(environment.transport, node.address(), kCheckKeys, {}, kKeyCheckTimeout);
+      const auto reply =
+          co_await call_rpc(environment.transport, node.address(), kCheckKeys, request, kKeyCheckTimeout);
       if (reply) {
-        keys.push_back({reply->message.configured_key_id(), ""});
+        responses.push_back(reply->message);
       } else {
-        log_warning("the configured key of gateway={} is unknown: {}", node.name(), reply.error().message);
+        log_warning("gateway={} {}: {}", node.name(), consequence, reply.error().message);
       }
     });
   }
   co_await scope.join_tasks();
-  co_return keys;
+  co_return responses;
 }
 
 Task<Result<KeyRegistry>> open_registry(NodeEnvironment environment, const Settings& settings,
                                         bool includes_gateway_keys = false) {
   // etcd does not know the cluster secret, so a controller verifies it. A wrong one would derive wrong key secrets.
   AdminClient admin(environment);
-  ZS_CO_ASSIGN(const pb::ClusterStatus status, co_await admin.get_status());
+  ZS_CO_TRY(co_await admin.get_status());
   std::vector<AccessKey> configured_keys;
-  if (includes_gateway_keys) configured_keys = co_await list_gateway_keys(environment, status);
+  if (includes_gateway_keys) {
+    ZS_CO_ASSIGN(const auto responses,
+                 co_await check_gateway_keys(environment, {}, "has not reported its configured key"));
+    for (const pb::CheckKeysResponse& response : responses)
+      configured_keys.push_back({response.configured_key_id(), ""});
+  }
   if (!settings.access_key_id.empty()) configured_keys.push_back({settings.access_key_id, settings.secret_access_key});
   co_return KeyRegistry(environment.coordinator, settings.cluster_secret, std::move(configured_keys),
                         settings.previous_cluster_secret);
@@ -90,6 +101,8 @@ Task<> compare_with_drives(NodeEnvironment environment) {
 }
 
 std::string describe_revocation(const std::string& id) {
+  if (const std::optional<SessionRevocation> session = parse_session_revocation_id(id))
+    return "session name=" + session->name;
   const std::optional<int64_t> expiration_unix_s = parse_revocation_expiration(id);
   if (!expiration_unix_s) return id == kLostKeyRemovalsId ? "unknown-keys" : "key";
   std::string description = parse_lost_revocations_id(id) ? "earlier-credentials expires=" : "credential expires=";
@@ -195,7 +208,8 @@ Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings&
                          parent_id);
   const int64_t expiration =
       (environment.runtime.get_unix_time_ms() / 1000) + static_cast<int64_t>(request.lifetime_seconds);
-  CredentialScope scope{request.bucket, request.prefix, actions, expiration};
+  CredentialScope scope{
+      .bucket = request.bucket, .prefix = request.prefix, .actions = actions, .expiration_unix_s = expiration};
   ZS_CO_ASSIGN(scope.revocation_generation, co_await registry.read_revocation_generation());
   ZS_CO_ASSIGN(const Credentials credentials, issue_credentials({parent->first, parent->second}, scope));
   if (request.prefix.empty())
@@ -211,6 +225,31 @@ Task<Result<void>> revoke_credential(NodeEnvironment environment, const Settings
   ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
   ZS_CO_TRY(co_await registry.revoke_credentials(access_key_id));
   co_return co_await record_revocation_on_drives(environment, registry, access_key_id);
+}
+
+Task<Result<void>> revoke_session(NodeEnvironment environment, const Settings& settings, std::string session_name) {
+  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
+  ZS_CO_ASSIGN(const ClusterVersion version, co_await read_cluster_version(environment.coordinator));
+  ZS_CO_TRY(check_feature_enabled(version, Feature::kSessions));
+  // A rebuilt etcd lacks the name's earlier revocations until the drives have restored them. A revision that is taken
+  // before that may be too low.
+  pb::SynchronizeKeysRequest restore_request;
+  restore_request.set_needs_only_restore(true);
+  ZS_CO_ASSIGN(const int64_t rebuild_revision, co_await registry.read_rebuild_revision());
+  ZS_CO_ASSIGN(const RecordedPosition recorded, co_await registry.read_recorded_position());
+  if (recorded.revision < rebuild_revision) {
+    ZS_CO_TRY(co_await synchronize_with_drives(
+        environment, "nothing is revoked, because the revocations on the drives cannot be restored", restore_request));
+  }
+  ZS_CO_ASSIGN(const uint64_t revision, co_await registry.revoke_session(session_name));
+  // Credentials that are issued after this command must not get the previous revision.
+  pb::CheckKeysRequest request;
+  request.set_loads_revocations(true);
+  const auto responses =
+      co_await check_gateway_keys(environment, request, "applies the revocation only once it reaches etcd");
+  if (!responses) log_warning("cannot notify the gateways: {}", responses.error().message);
+  co_return co_await record_revocation_on_drives(
+      environment, registry, make_session_revocation_id({.name = session_name, .revision = revision}));
 }
 
 }  // namespace zonestore

@@ -26,6 +26,7 @@ Task<Result<void>> remove_access_key(NodeEnvironment environment, const Settings
 Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings& settings, CredentialRequest request,
                                     bool as_json);
 Task<Result<void>> revoke_credential(NodeEnvironment environment, const Settings& settings, std::string access_key_id);
+Task<Result<void>> revoke_session(NodeEnvironment environment, const Settings& settings, std::string session_name);
 
 // Without `as_json`, prints commands for a shell.
 void print_access_key(const AccessKey& key, bool as_json);

@@ -24,6 +24,7 @@ enum class Feature : uint8_t {
   kFollowing,
   kTargetTimes,
   kRelayedAppends,
+  kSessions,
 };
 
 constexpr uint32_t get_required_version(Feature feature) {
@@ -37,6 +38,7 @@ constexpr uint32_t get_required_version(Feature feature) {
     case Feature::kFollowing:
     case Feature::kTargetTimes:
     case Feature::kRelayedAppends:
+    case Feature::kSessions:
       return 2;
   }
 }

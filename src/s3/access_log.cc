@@ -108,6 +108,8 @@ void AccessLog::write_record(const AccessRecord& record) {
     const bool is_address = is_ip_address(std::string(record.forwarded_address));
     (line += " forwarded_for=") += is_address ? record.forwarded_address : "invalid";
   }
+  if (!record.session_name.empty()) append_field(line, "session_name", record.session_name);
+  for (const AccessField& field : record.fields) append_field(line, field.name, field.value);
   line += '\n';
   select_writer(record.is_authenticated, std::ssize(line)).add_line(line);
 }

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -10,6 +11,11 @@
 #include "base/result.h"
 
 namespace zonestore {
+
+struct AccessField {
+  std::string_view name;
+  std::string value;
+};
 
 struct AccessRecord {
   int64_t unix_time_ms = 0;
@@ -23,6 +29,8 @@ struct AccessRecord {
   int status = 0;
   uint64_t sent_bytes = 0;
   bool is_authenticated = false;
+  std::string_view session_name;        // Empty unless the credentials have one.
+  std::span<const AccessField> fields;  // Those of the operation.
 };
 
 // A rotating file of one line per request, written by a BackgroundWriter. Thread-safe.

@@ -20,6 +20,8 @@ inline constexpr size_t kMaxBucketTagCount = 50;
 inline constexpr size_t kMaxXmlBodySize = size_t{4} << 20;         // DeleteObjects and CompleteMultipartUpload.
 inline constexpr size_t kMaxConfigurationSize = size_t{64} << 10;  // Any other XML body; all settings of a bucket.
 inline constexpr size_t kMaxFormFieldsSize = size_t{20} << 10;     // All that precedes the content of a form's file.
+inline constexpr size_t kMaxStsBodySize = size_t{20} << 10;
+inline constexpr int64_t kMaxSessionSeconds = int64_t{30} * 86400;
 inline constexpr int64_t kMaxClockSkewSeconds = 900;
 inline constexpr int64_t kMaxPresignedLifetimeSeconds = 604800;
 

@@ -41,6 +41,7 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"ListParts", "GET", kObject, "uploadId", "", kActionWrite | kActionList, list_parts},
     {"ListMultipartUploads", "GET", kListing, "uploads", "", kActionList, list_multipart_uploads},
     {"ListBuckets", "GET", kService, "", "", 0, list_buckets},
+    {"AssumeRole", "POST", kSts, "", "", 0, assume_role},
     {"CreateBucket", "PUT", kBucket, "", "", 0, create_bucket},
     {"HeadBucket", "HEAD", kBucket, "", "", kAnyAction, head_bucket},
     {"DeleteBucket", "DELETE", kBucket, "", "", 0, delete_bucket},
@@ -77,9 +78,11 @@ bool is_subresource(std::string_view name, std::string_view value) {
                            "versionId", "partNumber"});
 }
 
+bool has_bucket(Resource resource) { return resource != kService && resource != kSts; }
+
 bool matches_resource(Resource resource, const ObjectName& name) {
   if (!name.key.empty()) return resource == kObject;
-  return name.bucket.empty() ? resource == kService : resource != kService && resource != kObject;
+  return name.bucket.empty() ? !has_bucket(resource) : has_bucket(resource) && resource != kObject;
 }
 
 Result<void> check_header_support(std::string_view name, std::string_view value) {
@@ -177,7 +180,7 @@ Result<void> authorize_operation(const S3Request& request, const Operation& oper
 }
 
 Result<void> validate_request(const S3Request& request, const Operation& operation) {
-  if (operation.resource != kService && !is_valid_bucket_name(request.name.bucket)) {
+  if (has_bucket(operation.resource) && !is_valid_bucket_name(request.name.bucket)) {
     return make_error(operation.handler == create_bucket ? S3Error::kInvalidBucketName : S3Error::kNoSuchBucket,
                       "a bucket name has 3 to 63 lowercase letters, digits, dots and hyphens, and is a DNS name");
   }

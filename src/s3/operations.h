@@ -14,6 +14,7 @@ enum class Resource : uint8_t {
   kListing,  // The `prefix` parameter is checked too.
   kObject,
   kForm,  // The URL names a bucket. The key and the signature are form fields.
+  kSts,   // The service, with STS's signature and errors.
 };
 
 struct Operation {

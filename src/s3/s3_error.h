@@ -7,7 +7,7 @@
 
 namespace zonestore {
 
-// The S3 error codes and their HTTP status codes.
+// The error codes of S3 and STS, and their HTTP status codes.
 #define ZS_S3_ERRORS(X)                     \
   X(InvalidArgument, 400)                   \
   X(AccessDenied, 403)                      \
@@ -26,6 +26,7 @@ namespace zonestore {
   X(InsufficientStorage, 507)               \
   X(InternalError, 500)                     \
   X(InvalidAccessKeyId, 403)                \
+  X(InvalidAction, 400)                     \
   X(InvalidBucketName, 400)                 \
   X(InvalidDigest, 400)                     \
   X(InvalidPart, 400)                       \
@@ -40,6 +41,7 @@ namespace zonestore {
   X(InvalidWriteOffset, 400)                \
   X(KeyTooLongError, 400)                   \
   X(MalformedPOSTRequest, 400)              \
+  X(MalformedPolicyDocument, 400)           \
   X(MalformedTrailerError, 400)             \
   X(MalformedXML, 400)                      \
   X(MaxMessageLengthExceeded, 400)          \
@@ -62,6 +64,7 @@ namespace zonestore {
   X(RequestTimeout, 400)                    \
   X(SignatureDoesNotMatch, 403)             \
   X(SlowDown, 503)                          \
+  X(ValidationError, 400)                   \
   X(XAmzContentSHA256Mismatch, 400)
 
 enum class S3Error : uint8_t {

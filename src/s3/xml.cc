@@ -69,8 +69,12 @@ bool is_xml_text(std::string_view text) {
 XmlWriter::XmlWriter(std::string_view root_name, size_t expected_size) : root_name_(root_name) {
   output_.reserve(expected_size);
   (output_ += "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<") += root_name;
-  const bool has_namespace = root_name != "Error" && root_name != "PostResponse";
-  output_ += has_namespace ? R"( xmlns="http://s3.amazonaws.com/doc/2006-03-01/">)" : ">";
+  if (root_name == "AssumeRoleResponse" || root_name == "ErrorResponse") {
+    output_ += R"( xmlns="https://sts.amazonaws.com/doc/2011-06-15/")";
+  } else if (root_name != "Error" && root_name != "PostResponse") {
+    output_ += R"( xmlns="http://s3.amazonaws.com/doc/2006-03-01/")";
+  }
+  output_ += '>';
 }
 
 void XmlWriter::append_text(std::string_view text, bool keeps_characters) {

@@ -30,8 +30,9 @@ from support.previous_release import (
 )
 from support.process import BINARY, run_command, run_failing_command, wait_until
 from support.raw_http import RawClient
-from support.s3 import append_object, create_client, list_keys, read_object
+from support.s3 import append_object, create_client, expect_error, list_keys, read_object
 from support.stored_cluster import BUCKET, OPEN_TRIP, SHAPE, describe_bucket, populate_cluster
+from support.sts import assume_role, create_sts_client, make_policy
 
 from audit.checker import check_history
 from audit.history import Request, load_history
@@ -229,6 +230,10 @@ def test_new_commands_and_headers_need_the_finalization(upgraded_cluster):
     raw_client = RawClient(cluster.endpoints[0], cluster.credentials)
     condition = {"x-zonestore-if-generation-match": "0000000000000001"}
     commands = [("deleted", "list", "trips"), ("bucket", "set", "trips", "--keep-deleted=1h")]
+    commands.append(("credential", "revoke", "--session-name=vehicle"))
+    sts = create_sts_client(cluster.endpoints[0], cluster.credentials)
+    with expect_error(501, "NotImplemented"):
+        assume_role(sts, "vehicle", make_policy("trips", "", "s3:GetObject"))
     assert raw_client.send_request("DELETE", "/trips/trip", condition).status == 501
     assert raw_client.send_request("GET", "/trips/trip", {"x-zonestore-follow": "true"}).status == 501
     assert "x-zonestore-generation" not in raw_client.send_request("HEAD", "/trips/trip").headers

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "s3/body/request_body.h"
 #include "s3/form/form_policy.h"
 #include "s3/limits.h"
 #include "s3/timestamp.h"
@@ -95,26 +96,26 @@ Result<void> check_signing_time(S3Request& request, const SignatureFields& field
   return {};
 }
 
-// Returns whether `credential` is KEY/DATE/REGION/s3/aws4_request, with the date of `authentication.amz_time`.
-bool split_credential(std::string_view credential, Authentication& authentication) {
+// Returns whether `credential` is KEY/DATE/REGION/SERVICE/aws4_request, with the date of `authentication.amz_time`.
+bool split_credential(std::string_view credential, std::string_view service, Authentication& authentication) {
   std::string_view remainder = credential;
   authentication.access_key_id = take_token(remainder, '/').substr(0, kMaxCredentialLength);
   authentication.credential_scope = remainder;
   const std::string_view date = take_token(remainder, '/');
   take_token(remainder, '/');  // Any region is accepted.
-  return date.size() == 8 && authentication.amz_time.starts_with(date) && remainder == "s3/aws4_request" &&
-         credential.size() <= kMaxCredentialLength;
+  return date.size() == 8 && authentication.amz_time.starts_with(date) && take_token(remainder, '/') == service &&
+         remainder == "aws4_request" && credential.size() <= kMaxCredentialLength;
 }
 
-Result<void> parse_credential(const SignatureFields& fields, Authentication& authentication) {
-  if (split_credential(fields.credential, authentication) && !fields.signed_headers.empty() &&
+Result<void> parse_credential(const SignatureFields& fields, std::string_view service, Authentication& authentication) {
+  if (split_credential(fields.credential, service, authentication) && !fields.signed_headers.empty() &&
       !fields.signature.empty()) {
     return {};
   }
   return make_error(
       fields.lifetime_s ? S3Error::kAuthorizationQueryParametersError : S3Error::kAuthorizationHeaderMalformed,
-      "expected SignedHeaders, Signature and Credential=KEY/{}/REGION/s3/aws4_request",
-      authentication.amz_time.substr(0, 8));
+      "expected SignedHeaders, Signature and Credential=KEY/{}/REGION/{}/aws4_request",
+      authentication.amz_time.substr(0, 8), service);
 }
 
 Result<std::string_view> get_payload_hash(const S3Request& request, const SignatureFields& fields) {
@@ -185,8 +186,13 @@ std::unexpected<Error> make_signature_error(const S3Request& request, std::strin
 Result<void> check_identity(const Identity& identity, std::string_view access_key_id, const KeyCache& keys,
                             int64_t now_s) {
   ZS_TRY(keys.check_loaded());
-  if (identity.key_version != keys.get_version()) ZS_TRY(keys.find_secret(access_key_id, identity.parent_key_id));
+  const bool is_current = identity.key_version == keys.get_version();
+  if (!is_current) ZS_TRY(keys.find_secret(access_key_id, identity.parent_key_id));
   if (!identity.scope) return {};
+  if (is_current ? identity.is_session_revoked : keys.is_session_revoked(*identity.scope)) {
+    return make_error(S3Error::kInvalidAccessKeyId, "the credentials of session_name={} have been revoked",
+                      identity.scope->session_name);
+  }
   const int64_t expiration_unix_s = identity.scope->expiration_unix_s;
   if (expiration_unix_s <= now_s) {
     return make_error(S3Error::kExpiredToken, "the credentials expired at {}", format_amz_time(expiration_unix_s));
@@ -225,16 +231,33 @@ Result<std::shared_ptr<const Identity>> Authenticator::derive_identity(const Aut
   const std::string secret = token ? derive_scoped_secret(parent_secret, id, session_token) : parent_secret;
   return std::make_shared<const Identity>(token.transform([](const SessionToken& value) { return value.scope; }),
                                           derive_signing_key(secret, authentication.credential_scope),
-                                          std::move(parent_key_id), key_version);
+                                          std::move(parent_key_id), key_version,
+                                          token && keys_.is_session_revoked(token->scope));
 }
 
 Result<void> Authenticator::authenticate_request(S3Request& request) {
+  return verify_signature(request, "s3", /*payload_hash=*/std::nullopt);
+}
+
+// UNSIGNED-PAYLOAD is never accepted, as it would let the holder of a presigned URL choose the policy.
+Task<Result<void>> Authenticator::authenticate_sts_request(S3Request& request) {
+  ZS_CO_ASSIGN(request.sts_body, co_await read_unauthenticated_text(request, kMaxStsBodySize + 1));
+  if (request.sts_body.size() > kMaxStsBodySize)
+    co_return make_error(S3Error::kValidationError, "the body has more than {} bytes", kMaxStsBodySize);
+  const std::string payload_hash = encode_hex(Sha256().add_bytes(request.sts_body).finish_digest().view());
+  const Result<void> result = verify_signature(request, "sts", payload_hash);
+  request.authentication.payload_hash = {};
+  co_return result;
+}
+
+Result<void> Authenticator::verify_signature(S3Request& request, std::string_view service,
+                                             std::optional<std::string_view> payload_hash) {
   const int64_t now_s = runtime_.get_unix_time_ms() / 1000;
   Authentication& authentication = request.authentication;
   ZS_ASSIGN(const SignatureFields fields, parse_signature_fields(request));
   ZS_TRY(check_signing_time(request, fields, now_s));
-  ZS_TRY(parse_credential(fields, authentication));
-  ZS_ASSIGN(authentication.payload_hash, get_payload_hash(request, fields));
+  ZS_TRY(parse_credential(fields, service, authentication));
+  ZS_ASSIGN(authentication.payload_hash, payload_hash ? *payload_hash : get_payload_hash(request, fields));
   authentication.signature = fields.signature;
 
   const std::string_view session_token = request.find_header("x-amz-security-token").value_or("");
@@ -266,7 +289,7 @@ Result<void> Authenticator::authenticate_form(S3Request& request) const {
   authentication.amz_time = get_field("x-amz-date");
   authentication.signed_s = parse_amz_time(authentication.amz_time).value_or(0);
   authentication.signature = get_field("x-amz-signature");
-  if (!split_credential(get_field("x-amz-credential"), authentication) || authentication.signature.empty() ||
+  if (!split_credential(get_field("x-amz-credential"), "s3", authentication) || authentication.signature.empty() ||
       get_field("x-amz-algorithm") != kSignatureAlgorithm) {
     return make_error(S3Error::kInvalidArgument,
                       "expected the fields x-amz-algorithm={}, x-amz-credential=KEY/DATE/REGION/s3/aws4_request, "

@@ -20,6 +20,8 @@ class Authenticator {
 
   // These set `request.authentication`.
   Result<void> authenticate_request(S3Request& request);
+  // The signature covers the body, so this first reads it into `request.sts_body`.
+  Task<Result<void>> authenticate_sts_request(S3Request& request);
   // Verifies the signature of the form's policy. The handler checks the other fields against the policy.
   Result<void> authenticate_form(S3Request& request) const;
 
@@ -29,6 +31,9 @@ class Authenticator {
     std::shared_ptr<const Identity> identity;
   };
 
+  // Without `payload_hash`, the request's header states it.
+  Result<void> verify_signature(S3Request& request, std::string_view service,
+                                std::optional<std::string_view> payload_hash);
   Result<std::shared_ptr<const Identity>> derive_identity(const Authentication& authentication,
                                                           std::string_view session_token) const;
 

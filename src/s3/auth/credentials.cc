@@ -24,9 +24,12 @@ constexpr std::string_view kScopedIdPrefix = "ZT";
 constexpr size_t kExpirationDigitCount = 10;
 constexpr size_t kScopedRandomSize = 8;
 constexpr size_t kCheckDigitCount = 4;
-constexpr int64_t kMaxExpiration = (int64_t{1} << (4 * kExpirationDigitCount)) - 1;
+static_assert(kMaxExpirationUnixSeconds >> (4 * kExpirationDigitCount) == 0);
 constexpr size_t kSecretSize = 20;
 constexpr size_t kMaxKeyIdLength = 128;
+constexpr size_t kMinSessionNameLength = 2;
+constexpr size_t kMaxSessionNameLength = 64;
+constexpr std::string_view kSessionNamePunctuation = "_+=,.@-";
 
 std::string generate_random_hex(size_t byte_count) {
   std::string bytes(byte_count, '\0');
@@ -77,6 +80,16 @@ Result<uint32_t> parse_actions(std::string_view names) {
   return actions;
 }
 
+Result<void> validate_session_name(std::string_view name) {
+  const auto is_allowed = [](char byte) { return absl::ascii_isalnum(byte) || kSessionNamePunctuation.contains(byte); };
+  if (name.size() >= kMinSessionNameLength && name.size() <= kMaxSessionNameLength &&
+      std::ranges::all_of(name, is_allowed)) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "session name '{}' must have {} to {} letters, digits or any of {}",
+                    name, kMinSessionNameLength, kMaxSessionNameLength, kSessionNamePunctuation);
+}
+
 AccessKey generate_access_key() {
   return {.access_key_id = "ZK" + generate_random_hex(9), .secret_access_key = generate_random_hex(kSecretSize)};
 }
@@ -107,7 +120,7 @@ Result<Credentials> issue_credentials(const AccessKey& parent, const CredentialS
     return make_error(ErrorCode::kInvalidArgument, "prefix '{}' must end in '/' and have at most {} bytes",
                       scope.prefix, kMaxKeyLength);
   }
-  if (scope.expiration_unix_s <= 0 || scope.expiration_unix_s > kMaxExpiration) {
+  if (scope.expiration_unix_s <= 0 || scope.expiration_unix_s > kMaxExpirationUnixSeconds) {
     return make_error(ErrorCode::kInvalidArgument, "expiration_unix_s={} is out of range", scope.expiration_unix_s);
   }
   pb::SessionToken token;
@@ -116,6 +129,8 @@ Result<Credentials> issue_credentials(const AccessKey& parent, const CredentialS
   token.set_prefix(scope.prefix);
   token.set_actions(scope.actions);
   token.set_revocation_generation(scope.revocation_generation);
+  token.set_session_name(scope.session_name);
+  token.set_session_revision(scope.session_revision);
   const std::string id = fmt::format("{}{:0{}X}{}", kScopedIdPrefix, scope.expiration_unix_s, kExpirationDigitCount,
                                      generate_random_hex(kScopedRandomSize));
   Credentials credentials{.access_key_id = append_check_digits(id),
@@ -150,7 +165,9 @@ std::optional<SessionToken> parse_session_token(std::string_view access_key_id, 
                                 .prefix = message.prefix(),
                                 .actions = message.actions(),
                                 .expiration_unix_s = *expiration_unix_s,
-                                .revocation_generation = message.revocation_generation()}};
+                                .revocation_generation = message.revocation_generation(),
+                                .session_name = message.session_name(),
+                                .session_revision = message.session_revision()}};
 }
 
 std::string derive_scoped_secret(std::string_view parent_secret, std::string_view access_key_id,

@@ -13,6 +13,9 @@ namespace zonestore {
 // In characters, for every configured secret.
 inline constexpr size_t kMinSecretLength = 16;
 
+// The latest time that the id of scoped credentials can encode.
+inline constexpr int64_t kMaxExpirationUnixSeconds = (int64_t{1} << 40) - 1;
+
 // A long-lived key with access to every bucket.
 struct AccessKey {
   std::string access_key_id;
@@ -44,7 +47,12 @@ struct CredentialScope {
   uint32_t actions = 0;
   int64_t expiration_unix_s = 0;
   uint64_t revocation_generation = 0;  // See LostRevocations.
+  std::string session_name;            // Empty unless AssumeRole has issued the credentials.
+  uint64_t session_revision = 0;       // See SessionRevocation.
 };
+
+// Checks the syntax of AssumeRole's RoleSessionName. Errors: kInvalidArgument.
+Result<void> validate_session_name(std::string_view name);
 
 // Returns a key with a random id and secret.
 AccessKey generate_access_key();

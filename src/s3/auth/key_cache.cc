@@ -47,6 +47,18 @@ Result<void> KeyCache::check_cutoffs(const CredentialScope& scope) const {
   return {};
 }
 
+bool KeyCache::is_session_revoked(const CredentialScope& scope) const {
+  if (scope.session_name.empty()) return false;
+  const std::shared_lock lock(mutex_);
+  return scope.session_revision < revocations_.get_session_revision(scope.session_name);
+}
+
+void KeyCache::set_revocation_fields(CredentialScope& scope) const {
+  const std::shared_lock lock(mutex_);
+  scope.revocation_generation = lost_generation_;
+  scope.session_revision = revocations_.get_session_revision(scope.session_name);
+}
+
 void KeyCache::add_revocations(std::vector<std::string> ids) {
   const std::scoped_lock lock(mutex_);
   for (std::string& id : ids) revocations_.add_revocation(std::move(id));
@@ -55,6 +67,12 @@ void KeyCache::add_revocations(std::vector<std::string> ids) {
     lost_expiration_unix_s_ = std::max(lost_expiration_unix_s_.load(), lost.expiration_unix_s);
     lost_generation_ = std::max(lost_generation_.load(), lost.generation);
   }
+  ++version_;
+}
+
+void KeyCache::clear_session_revocations() {
+  const std::scoped_lock lock(mutex_);
+  revocations_.clear_session_revocations();
   ++version_;
 }
 

@@ -31,8 +31,13 @@ class KeyCache {
   Result<void> check_loaded() const;
   // Errors: InvalidAccessKeyId if a cutoff or a LostRevocations covers the credentials with `scope`.
   Result<void> check_cutoffs(const CredentialScope& scope) const;
+  bool is_session_revoked(const CredentialScope& scope) const;
+  // Sets the fields of `scope` that exempt new credentials from the revocations so far.
+  void set_revocation_fields(CredentialScope& scope) const;
 
   void add_revocations(std::vector<std::string> ids);
+  // Requires: !is_loaded(), until all revocations have been added again.
+  void clear_session_revocations();
   // is_loaded() becomes `is_confirmed`.
   void set_secrets(KeySecrets secrets, bool is_confirmed);
   void set_load_error(std::string message);

@@ -83,6 +83,11 @@ Task<Result<void>> KeyLoader::load_keys() {
   // A rebuild disables every key, which needs no confirmation.
   const bool is_rebuilt = keys.rebuild_revision != 0 && keys.rebuild_revision != rebuild_revision_;
   if (is_rebuilt || !cache_.is_loaded()) cache_.set_secrets(keys.secrets, /*is_confirmed=*/false);
+  if (is_rebuilt) {
+    // If etcd has lost a session's revision, credentials that were issued with it would escape the next revocation.
+    cache_.clear_session_revocations();
+    ++gap_count_;
+  }
   ZS_CO_TRY(co_await apply_change_log());
   if (closed_gap_count_ != gap_count_) ZS_CO_TRY(co_await load_all_revocations());
   ZS_CO_TRY(co_await records_.confirm_coordinator(CatalogDependency::kNoChange));

@@ -25,10 +25,11 @@ class KeyLoader {
 
   // Returns why the cache is not loaded or has been out of date for several seconds, or an empty string.
   std::string get_stale_reason() const;
+  // Applies the latest revocations, without waiting for the next poll.
+  Task<Result<void>> apply_change_log();
 
  private:
   Task<> poll_changes();
-  Task<Result<void>> apply_change_log();
   Task<> reload_changed_keys();
   Task<Result<void>> load_keys();
   Task<Result<void>> load_all_revocations();

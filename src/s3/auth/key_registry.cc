@@ -234,6 +234,24 @@ Task<Result<void>> KeyRegistry::revoke_credentials(std::string access_key_id) {
   co_return co_await commit_change({}, std::move(access_key_id));
 }
 
+// Concurrent calls may store the same revision. Credentials with that revision were issued after both calls started.
+Task<Result<uint64_t>> KeyRegistry::revoke_session(std::string session_name) {
+  ZS_CO_TRY(validate_session_name(session_name));
+  ZS_CO_ASSIGN(const uint64_t previous_revision, co_await read_session_revision(session_name));
+  const SessionRevocation revocation{.name = std::move(session_name), .revision = previous_revision + 1};
+  ZS_CO_TRY(co_await commit_change({}, make_session_revocation_id(revocation)));
+  co_return revocation.revision;
+}
+
+Task<Result<uint64_t>> KeyRegistry::read_session_revision(std::string session_name) {
+  const std::string prefix = make_key(kRevokedPrefix, make_session_revocation_prefix(session_name));
+  ZS_CO_ASSIGN(const auto entries, co_await coordinator_.read_prefix(prefix));
+  uint64_t revision = 0;
+  for (const CoordinatorEntry& entry : entries)
+    revision = std::max(revision, parse_integer<uint64_t>(entry.key.substr(prefix.size())).value_or(0));
+  co_return revision;
+}
+
 Task<Result<bool>> KeyRegistry::is_known_key(std::string access_key_id) {
   if (is_configured(access_key_id)) co_return true;
   co_return co_await has_secret_record(std::move(access_key_id));

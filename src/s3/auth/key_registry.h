@@ -79,6 +79,10 @@ class KeyRegistry {
   // Invalidates one set of scoped credentials.
   // Errors: kInvalidArgument if issue_credentials() cannot have returned `access_key_id`.
   Task<Result<void>> revoke_credentials(std::string access_key_id);
+  // Invalidates all credentials that were issued under `session_name`, and returns the SessionRevocation::revision.
+  Task<Result<uint64_t>> revoke_session(std::string session_name);
+  // Returns the highest SessionRevocation::revision of `session_name`, or 0.
+  Task<Result<uint64_t>> read_session_revision(std::string session_name);
   // Returns whether the key is among `configured_keys` or has a stored secret.
   Task<Result<bool>> is_known_key(std::string access_key_id);
   Task<Result<bool>> is_revoked(std::string id);

@@ -253,6 +253,22 @@ Result<BodyDigests> RequestBody::verify_body() {
   return computed;
 }
 
+Task<Result<bool>> receive_text(S3Request& request, std::string& text) {
+  const Result<BufferChain> received = co_await request.ticket.wait_for_client(request.exchange.read_body());
+  if (!received) co_return translate_read_error(received.error());
+  request.ticket.record_progress(received->size());
+  for (const Buffer& buffer : *received) text += buffer.view();
+  co_return !received->empty();
+}
+
+Task<Result<std::string>> read_unauthenticated_text(S3Request& request, size_t min_size) {
+  std::string text;
+  for (bool has_more = true; has_more && text.size() < min_size;) {
+    ZS_CO_ASSIGN(has_more, co_await receive_text(request, text));
+  }
+  co_return text;
+}
+
 Task<Result<std::string>> read_document(S3Request& request, uint64_t max_size, bool ignores_checksum) {
   RequestBody body(request);
   ZS_CO_TRY(co_await body.open_body(

@@ -79,6 +79,12 @@ Result<void> compare_digests(const BodyDigests& sent, const BodyDigests& compute
 // Returns the value of the request's x-amz-checksum-ALGORITHM header, or CHECKSUM_NONE.
 Result<Checksum> parse_checksum_header(const S3Request& request);
 
+// Appends the next raw bytes of the request's body to `text`. Returns false at the end of the body.
+Task<Result<bool>> receive_text(S3Request& request, std::string& text);
+// Reads at least `min_size` raw bytes, or the whole body. Like a request head, they are bounded by the connection limit
+// and charged to no body budget, so an unauthenticated client cannot displace other bodies.
+Task<Result<std::string>> read_unauthenticated_text(S3Request& request, size_t min_size);
+
 // Returns the whole verified body of a request that sends XML.
 Task<Result<std::string>> read_document(S3Request& request, uint64_t max_size = kMaxConfigurationSize,
                                         bool ignores_checksum = false);

@@ -7,26 +7,9 @@
 #include "s3/body/request_body.h"
 
 namespace zonestore {
-namespace {
 
-// Appends the next bytes of the request's body to `text`. Returns false at the end of the body.
-Task<Result<bool>> receive_text(S3Request& request, std::string& text) {
-  const Result<BufferChain> received = co_await request.ticket.wait_for_client(request.exchange.read_body());
-  if (!received) co_return translate_read_error(received.error());
-  request.ticket.record_progress(received->size());
-  for (const Buffer& buffer : *received) text += buffer.view();
-  co_return !received->empty();
-}
-
-}  // namespace
-
-// Like a request head, the fields are bounded by the connection limit and charged to no body budget, so an
-// unauthenticated client cannot displace other bodies.
 Task<Result<void>> read_form_fields(S3Request& request) {
-  std::string text;
-  for (bool has_more = true; has_more && text.size() < kMaxFormFieldsSize;) {
-    ZS_CO_ASSIGN(has_more, co_await receive_text(request, text));
-  }
+  ZS_CO_ASSIGN(const std::string text, co_await read_unauthenticated_text(request, kMaxFormFieldsSize));
   ZS_CO_ASSIGN(Form form, parse_form(request.find_header("content-type").value_or(""), text));
   co_return request.set_form(std::move(form));
 }

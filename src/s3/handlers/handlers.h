@@ -8,6 +8,9 @@
 // sends the response, or returns an error for the caller to send.
 namespace zonestore::s3_handlers {
 
+// assume_role.cc
+Task<Result<void>> assume_role(S3Request& request);
+
 // buckets.cc
 Task<Result<void>> list_buckets(S3Request& request);
 Task<Result<void>> create_bucket(S3Request& request);

@@ -16,6 +16,7 @@ Task<Result<void>> put_object_legal_hold(S3Request& request) {
   if (status != "ON" && status != "OFF") {
     co_return make_error(S3Error::kMalformedXML, "Status='{}' is not ON or OFF", status);
   }
+  request.set_log_field("legal_hold", status);
   pb::WriteConditions conditions;
   add_write_conditions(request, conditions);
   ZS_CO_TRY(co_await request.objects.set_legal_hold(request.name, status == "ON", std::move(conditions)));

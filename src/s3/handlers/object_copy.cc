@@ -91,6 +91,7 @@ Task<Result<std::unique_ptr<ObjectReader>>> open_copy_source(S3Request& request,
     co_return make_error(S3Error::kInvalidRequest, "the copy source has {} bytes; the limit is {}", size, kMaxBodySize);
   }
   ZS_CO_TRY(request.ticket.reserve_body(size));
+  if (size < reader->get_object().size()) request.log_range(reader->get_start_offset(), reader->get_end_offset());
   request.log_access("CopySource", source, 200);  // The copy may commit although its request fails or is aborted.
   co_return reader;
 }

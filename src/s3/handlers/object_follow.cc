@@ -102,6 +102,7 @@ Task<Result<void>> follow_object(S3Request& request) {
     if (*start_offset > object.size() || (*start_offset == object.size() && object.is_final()))
       co_return make_range_error(request, object);
     headers.add_header("Content-Range", fmt::format("bytes {}-{}/*", *start_offset, kOpenLastOffset));
+    request.log_range(*start_offset, /*end_offset=*/std::nullopt);
   }
   headers.add_header("X-Accel-Buffering", "no");
   request.start_response(start_offset ? 206 : 200, std::move(headers), /*content_length=*/std::nullopt);

@@ -93,7 +93,11 @@ Result<pb::ObjectAttributes> parse_object_attributes(const S3Request& request) {
 }
 
 Result<void> authorize_legal_hold(const S3Request& request, const pb::ObjectAttributes& attributes) {
-  if (!has_legal_hold(attributes) || request.allows_action(kActionHold)) return {};
+  if (!has_legal_hold(attributes)) return {};
+  if (request.allows_action(kActionHold)) {
+    request.set_log_field("legal_hold", "ON");
+    return {};
+  }
   return make_error(S3Error::kAccessDenied, "the credentials do not allow legal holds, which the tag {} also sets",
                     kHoldTagName);
 }

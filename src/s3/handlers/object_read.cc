@@ -103,6 +103,7 @@ Result<ResponseHead> make_response_head(S3Request& request, const pb::ObjectInfo
     if (!range) return make_range_error(request, object);
     head.status = 206;
     head.content_length = range->end_offset - range->start_offset;
+    request.log_range(range->start_offset, range->end_offset);
     head.headers.add_header("Content-Range", fmt::format("bytes {}-{}/{}", range->start_offset, range->end_offset - 1,
                                                          selection.earlier_size.value_or(object.size())));
   }

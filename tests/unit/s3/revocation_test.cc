@@ -139,6 +139,21 @@ TEST_F(RevocationTest, RevocationAppliesAndRebuildDisablesKeysWithoutTheDrives) 
   EXPECT_FALSE(is_accepted(root_credentials));
 }
 
+TEST_F(RevocationTest, RunningGatewayTakesSessionRevisionsFromTheRebuiltEtcd) {
+  for (const uint64_t revision : {1, 2}) ASSERT_EQ(runtime.run_task(registry.revoke_session("vehicle")), revision);
+  runtime.run_for(1s);
+  CredentialScope scope{.session_name = "vehicle"};
+  keys.set_revocation_fields(scope);
+  EXPECT_EQ(scope.session_revision, 2);
+
+  const std::string lost_key = kRevokedPrefix + make_session_revocation_id({.name = "vehicle", .revision = 2});
+  ASSERT_TRUE(coordinator.get_state().commit_transaction({.writes = {{.key = lost_key}}}));
+  write_unlogged_change(kRebuildKey);
+  runtime.run_for(1s);
+  keys.set_revocation_fields(scope);
+  EXPECT_EQ(scope.session_revision, 1);
+}
+
 TEST_F(RevocationTest, RestoredRevocationsPrecedeTheEnabledKey) {
   std::vector<Credentials> revoked;
   for (int index = 0; index < 250; ++index) {
@@ -249,6 +264,15 @@ TEST_F(RevocationSummaryTest, OnlyARebuildInvalidatesOtherCredentials) {
   for (const Credentials& credentials : {revoked[0], revoked[1], earlier}) EXPECT_FALSE(is_accepted(credentials));
   EXPECT_TRUE(is_accepted(later));
   EXPECT_TRUE(is_accepted(issue_scoped(600)));
+}
+
+TEST_F(RevocationSummaryTest, LostRevocationOfASessionInvalidatesAllEarlierCredentials) {
+  const Credentials earlier = issue_scoped(int64_t{365} * 86400);
+  ASSERT_TRUE(runtime.run_task(registry.revoke_session("vehicle")));
+  synchronize_records();
+  rebuild_and_enable_key();
+  EXPECT_FALSE(is_accepted(earlier));
+  EXPECT_TRUE(is_accepted(issue_scoped()));
 }
 
 TEST_F(RevocationSummaryTest, RevocationsSurviveRepeatedRebuilds) {
