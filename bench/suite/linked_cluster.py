@@ -20,6 +20,7 @@ BRIDGE_HOST = "10.200.0.1"
 ETCD_URL = f"http://{BRIDGE_HOST}:2379"
 ETCD_PEER_URL = f"http://{BRIDGE_HOST}:2380"
 FIRST_PORT = 10000
+GATEWAY_SETTINGS = ("threads", "replication")
 TARGET_SETTINGS = ("backend", "drive_size", "zone_size", "block_size")
 
 
@@ -73,10 +74,10 @@ class LinkedCluster(Cluster):
         self.links["out"].append(([*prefix, "tc"], "eth0"))
         return prefix
 
-    def start_gateway(self, index: int, thread_count: int) -> str:
+    def start_gateway(self, index: int, shape: JsonObject) -> str:
         """Returns its S3 URL."""
         name, host = f"gateway-{index}", f"10.200.0.{10 + index}"
-        settings = {"threads": thread_count, "s3_listen": f"{host}:9000"}
+        settings = {key: shape[key] for key in GATEWAY_SETTINGS if key in shape} | {"s3_listen": f"{host}:9000"}
         settings["access_log"] = str(self.directory / "logs" / f"{name}-access.log")
         self.start_server(name, host, settings, self.create_link(index, host))
         return f"http://{host}:9000"
@@ -102,7 +103,7 @@ class LinkedCluster(Cluster):
             settings = {key: shape[key] for key in TARGET_SETTINGS if key in shape} | {"failure_domain": name}
             settings["drives"] = [f"{self.directory}/{name}-drive-{index}" for index in range(shape["drives"])]
             self.start_server(name, BRIDGE_HOST, settings, [])
-        endpoints = [self.start_gateway(index, shape["threads"]) for index in range(shape["gateways"])]
+        endpoints = [self.start_gateway(index, shape) for index in range(shape["gateways"])]
         description = self.keys | {"endpoints": endpoints, "nodes": self.nodes}
         (self.directory / "cluster.json").write_text(json.dumps(description))
         wait_until(lambda: self.is_command_successful("init"), "`zonestore init` succeeds")

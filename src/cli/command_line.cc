@@ -355,6 +355,8 @@ void add_cluster_up_options(CLI::App& up, ClusterShape& shape) {
   up.add_option("--zone-size", shape.zone_size)->transform(size_value);
   up.add_option("--block-size", shape.block_size, "512 or 4096")->transform(size_value);
   up.add_option("--backend", shape.backend)->check(CLI::IsMember({"file", "memory"}));
+  up.add_option("--replication", shape.replication, "Sets [gateway] replication, also in an existing cluster")
+      ->check(CLI::IsMember({"direct", "relay"}));
   up.add_option("--coordinators", shape.coordinators, "etcd members, each with a controller")->check(CLI::Range(1, 7));
   up.add_option("--threads", shape.threads, "Per gateway")->check(CLI::Range(1, 256));
   up.add_option("--base-port", shape.base_port, "The first of the consecutive ports that the nodes use")

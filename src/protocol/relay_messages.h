@@ -48,6 +48,7 @@ struct GetRelayStatusRequest {
 };
 
 // Succeeds once a probe has crossed the connection on which the relay forwards to that target.
+// The probe is this request with a payload.
 struct TestRelayLinkRequest {
   boost::endian::little_uint32_t target_id;
 };

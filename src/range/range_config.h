@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "index/object_index.h"
+#include "protocol/replication.h"
 #include "runtime/runtime.h"
 
 namespace zonestore {
@@ -18,6 +19,8 @@ struct RangeConfig {
 
   // The longest time that a request waits for others to share its round. 0 disables the wait.
   Duration max_round_interval = 5ms;
+
+  Replication replication = Replication::kRelay;
 
   // The log yields between commits once they have dropped this many chunks, which takes about 4 ms.
   uint64_t dropped_chunks_per_yield = 131'072;

@@ -15,7 +15,7 @@
 #include "range/range_config.h"
 #include "range/round_pacer.h"
 #include "runtime/task_scope.h"
-#include "segment/target_monitor.h"
+#include "segment/replicated_append.h"
 
 namespace zonestore {
 
@@ -88,7 +88,8 @@ class RangeLog {
     RecordFields fields;
     std::string metadata;
     KeyLocks::Lock lock;
-    bool continues = false;                    // It commits only together with the next entry.
+    bool continues = false;  // It commits only together with the next entry.
+    bool was_sent = false;
     std::optional<SegmentId> sent_segment_id;  // Of its latest round, unless that round failed or is slow.
     std::optional<RecordLocation> durable_location;
     AgeClass age_class = AgeClass::kAny;
@@ -97,13 +98,13 @@ class RangeLog {
     Condition committed;
   };
 
-  struct Round {
+  struct Round final : ReplicatedAppend::Listener {
     Round(RangeLog& owner, std::shared_ptr<WritableSegment> destination, TimePoint now)
         : log(owner), segment(std::move(destination)), start_time(now) {}
-    template <int kReplicaIndex>
-    void receive_reply() {
-      log.handle_reply(*this, kReplicaIndex);
+    void handle_reply(int replica_index, const ReplicatedAppend::Reply& reply) override {
+      log.handle_reply(*this, replica_index, reply);
     }
+    void handle_end() override { log.end_round(*this); }
 
     RangeLog& log;
     uint64_t round_id = 0;
@@ -113,10 +114,10 @@ class RangeLog {
     uint64_t byte_count = 0;
     uint64_t request_count = 0;
     TimePoint start_time;
-    std::array<bool, kReplicaCount> has_reply{};
+    TimePoint status_request_time = TimePoint::min();
     std::array<int64_t, kReplicaCount> target_times_ms{};  // 0 if unknown.
-    bool has_failed = false;
-    std::array<TargetMonitor::Call<SpaceResponse>, kReplicaCount> calls;
+    bool has_resent_records = false;
+    ReplicatedAppend append{log.services_.targets, segment->segment, *this};
   };
 
   Entry* find_entry(uint64_t lsn) { return lsn <= committed_lsn_ ? nullptr : &entries_[lsn - committed_lsn_ - 1]; }
@@ -127,12 +128,14 @@ class RangeLog {
   std::shared_ptr<WritableSegment> select_segment(const Entry& first_entry);
   bool start_round(TaskScope& scope);
   bool add_unsent_records(Round& round, BufferChain& payload);
-  void send_round(Round& round, const BufferChain& payload);
-  void handle_reply(Round& round, int replica_index);
+  void send_round(Round& round, BufferChain payload);
+  void handle_reply(Round& round, int replica_index, const ReplicatedAppend::Reply& reply);
+  void end_round(Round& round);
   void complete_round(const Round& round);
   void check_date(const Entry& entry, const Round& round);
   void commit_durable_prefix();
   void resend_records(const WritableSegment& segment);
+  TimePoint get_hedge_deadline(const Round& round) const;
   std::optional<TimePoint> get_hedge_deadline() const;
   Duration get_hedge_delay() const;
   void hedge_overdue_segments();

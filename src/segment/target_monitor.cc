@@ -28,8 +28,8 @@ constexpr size_t kMaxSpaceRequestCount = 16;
 constexpr size_t kMaxSmallClusterTargetCount = 32;
 // Bounds a thread's mean request rate at any target count. The cluster map supplies the counts that are not recent.
 constexpr Duration kMinSpaceRequestInterval = 8ms;
-// An idle connection between two targets stays open for longer.
-constexpr Duration kRelayLinkLifetime = 10s;
+// With 10 s, 4% of a slow gateway's bytes went directly. See journal/relayed-replication.md.
+constexpr Duration kRelayLinkLifetime = 60s;
 constexpr Duration kRelayLinkTestTimeout = 2s;
 constexpr Duration kRelayLinkRetestDelay = 500ms;
 

@@ -1,7 +1,6 @@
 #include "target/relay_service.h"
 
 #include "base/probe.h"
-#include "protocol/controller_methods.h"
 #include "protocol/target_methods.h"
 
 namespace zonestore {
@@ -13,7 +12,6 @@ constexpr Duration kLinkTestTimeout = 1s;
 constexpr size_t kLinkTestBytes = 10'000;  // Exceeds a jumbo frame.
 // What a small append counts as, for its calls and its coroutine.
 constexpr uint64_t kMinAppendBytes = 4096;
-constexpr decltype(kProbeNode) kProbeAppendLane{kProbeNode.id, kAppendRecords.lane};
 
 }  // namespace
 
@@ -89,14 +87,15 @@ Task<Result<RelayAppendResponse>> RelayService::get_status(GetRelayStatusRequest
   co_return append->make_response();
 }
 
-Task<Result<pb::ProbeNodeResponse>> RelayService::test_link(TestRelayLinkRequest request) {
+Task<Result<pb::ProbeNodeResponse>> RelayService::test_link(TestRelayLinkRequest request, BufferChain probe) {
+  if (!probe.empty()) co_return {};
   const TargetInfo* peer = view_.find_target(request.target_id);
   // A link that LinkMonitor has found lossy would pass the probe at times.
   if (peer == nullptr || !view_.find_relay(peer->address).empty()) {
     co_return make_error(ErrorCode::kUnavailable, "target={} has no working link to target_id={}", context_.config.name,
                          request.target_id.value());
   }
-  const auto reply = co_await call_rpc(transport_, peer->address, kProbeAppendLane, {}, kLinkTestTimeout,
+  const auto reply = co_await call_rpc(transport_, peer->address, kTestRelayLink, request, kLinkTestTimeout,
                                        Buffer::copy_from(std::string(kLinkTestBytes, '\0')));
   if (reply) co_return reply->message;
   report_late_peer(request.target_id);

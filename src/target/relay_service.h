@@ -30,7 +30,7 @@ class RelayService {
   Task<Result<RelayAppendResponse>> relay_append(RpcDispatcher* dispatcher, RelayAppendRequest request,
                                                  BufferChain payload);
   Task<Result<RelayAppendResponse>> get_status(GetRelayStatusRequest request);
-  Task<Result<pb::ProbeNodeResponse>> test_link(TestRelayLinkRequest request);
+  Task<Result<pb::ProbeNodeResponse>> test_link(TestRelayLinkRequest request, BufferChain probe);
 
   Result<PendingAppend*> find_append(const GetRelayStatusRequest& request);
   void report_late_peer(uint32_t target_id);

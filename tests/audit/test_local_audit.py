@@ -3,6 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from support.faults import (
     crash_nodes,
     find_busiest_gateway,
@@ -21,8 +22,11 @@ from audit.s3_protocol import Store
 from audit.workload import Workload, read_back_objects, run_clients
 
 
-def test_promises_hold_while_gateways_and_targets_fail(start_cluster, tmp_path):
-    cluster = start_cluster(gateways=3, targets=6, drives=2, drive_size="192MiB", zone_size="1MiB")
+@pytest.mark.parametrize("replication", ["direct", "relay"])
+def test_promises_hold_while_gateways_and_targets_fail(start_cluster, tmp_path, replication):
+    cluster = start_cluster(
+        gateways=3, targets=6, drives=2, drive_size="192MiB", zone_size="1MiB", replication=replication
+    )
     store = Store(cluster.endpoints, "audit", **cluster.credentials)
     assert Recorder(store, tmp_path).execute_request(Request("create_bucket", "")).status == 200
     locate_command = [str(BINARY), "locate", "--dir", str(cluster.directory)]

@@ -12,15 +12,22 @@ def coordinators():
 
 
 @pytest.fixture
-def cluster(start_cluster, coordinators):
-    cluster = start_cluster(**CLUSTER_SHAPE, coordinators=coordinators)
+def replication():
+    """A test overrides it by parametrization."""
+    return "relay"
+
+
+@pytest.fixture
+def cluster(start_cluster, coordinators, replication):
+    cluster = start_cluster(**CLUSTER_SHAPE, coordinators=coordinators, replication=replication)
     cluster.configure_gateways("chunk_cache_size", 0)  # A cached chunk would hide the loss of its replicas.
     return cluster
 
 
 @pytest.fixture
-def partitionable_cluster(tmp_path, coordinators):
+def partitionable_cluster(tmp_path, coordinators, replication):
     if os.geteuid() != 0:
         pytest.skip("network namespaces require root")
-    with run_partitionable_cluster(tmp_path, **CLUSTER_SHAPE, coordinators=coordinators) as cluster:
+    shape = CLUSTER_SHAPE | {"coordinators": coordinators, "replication": replication}
+    with run_partitionable_cluster(tmp_path, **shape) as cluster:
         yield cluster

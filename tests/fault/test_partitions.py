@@ -138,6 +138,23 @@ def test_two_isolated_targets(cluster, one_way):
         wait_until_healthy(cluster)
 
 
+def count_relayed_bytes(cluster):
+    return sum(cluster.sum_metric(name, "zonestore_relayed_bytes_total") for name in list_names(cluster, "target"))
+
+
+def test_links_between_targets_drop_large_packets(cluster):
+    targets = list_names(cluster, "target")
+    with run_scenario(cluster) as scenario:
+        assert count_relayed_bytes(cluster) > 0
+        with cluster.drop_packets(targets, targets, condition=LARGE_PACKETS):
+            scenario.load.wait_until_steady(duration_s=PARTITION_DURATION_S)
+            scenario.add_witness()
+            assert list_unreachable_names(cluster) == []
+        relayed_bytes = count_relayed_bytes(cluster)
+        wait_until(lambda: count_relayed_bytes(cluster) > relayed_bytes + 1024 * KIB, "the targets relay again")
+        wait_until_healthy(cluster)
+
+
 @pytest.mark.parametrize("coordinators", [3])
 def test_controller_that_reaches_only_etcd_is_replaced(cluster):
     with run_scenario(cluster) as scenario:

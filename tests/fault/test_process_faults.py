@@ -20,6 +20,7 @@ from support.process import wait_until
 from support.s3 import expect_error
 
 each_fault = pytest.mark.parametrize("inject_fault", [crash_nodes, pause_nodes])
+each_replication = pytest.mark.parametrize("replication", ["direct", "relay"])
 three_coordinators = pytest.mark.parametrize("coordinators", [3])
 
 
@@ -35,6 +36,7 @@ def test_killed_gateway(cluster):
             scenario.load.wait_until_steady()
 
 
+@each_replication
 def test_targets_reject_resumed_gateway(cluster):
     with run_scenario(cluster) as scenario:
         gateway = find_busiest_gateway(cluster)
@@ -49,6 +51,7 @@ def test_targets_reject_resumed_gateway(cluster):
 
 
 @each_fault
+@each_replication
 def test_two_failed_targets(cluster, inject_fault):
     with run_scenario(cluster) as scenario:
         targets = scenario.get_witness_targets()[:2]

@@ -18,8 +18,8 @@
 namespace zonestore {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterShape, gateways, targets, failure_domains, drives, drive_size,
-                                                zone_size, block_size, backend, coordinators, threads, base_port, tls,
-                                                cluster_tls)
+                                                zone_size, block_size, backend, replication, coordinators, threads,
+                                                base_port, tls, cluster_tls)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalNode, name, role, pid, data_directory, metrics_url, endpoint,
                                                 address, client_url, status_url)
 
@@ -37,7 +37,8 @@ Result<ClusterShape> grow_shape(const ClusterShape& current, const ClusterShape&
     if (!shape.contains(field)) continue;
     // A target mounts new drives by restarting, which memory drives do not survive.
     const bool may_grow = field == "gateways" || field == "targets" || (field == "drives" && current.backend == "file");
-    if (may_grow ? requested_fields[field] < shape[field] : requested_fields[field] != shape[field]) {
+    if (field != "replication" &&
+        (may_grow ? requested_fields[field] < shape[field] : requested_fields[field] != shape[field])) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the existing cluster has --{} {}: omit the option, or use another --dir",
                         absl::StrReplaceAll(field, {{"_", "-"}}), shape[field].dump());
@@ -140,7 +141,7 @@ Result<ClusterDirectory> ClusterDirectory::open_directory(const fs::path& path, 
 
 Result<void> ClusterDirectory::apply_shape(const ClusterShape& requested,
                                            const std::vector<std::string>& given_fields) {
-  const uint32_t previous_drive_count = shape_.drives;
+  const ClusterShape previous_shape = shape_;
   if (nodes_.empty()) {
     ZS_TRY(initialize_cluster(requested));
   } else {
@@ -151,7 +152,7 @@ Result<void> ClusterDirectory::apply_shape(const ClusterShape& requested,
   ZS_TRY(add_nodes("etcd", shape_.coordinators));
   ZS_TRY(add_nodes("controller", shape_.coordinators));
   ZS_TRY(add_nodes("target", shape_.targets));
-  ZS_TRY(write_config_files(previous_drive_count));
+  ZS_TRY(write_config_files(previous_shape));
   return save_description();
 }
 
@@ -256,7 +257,7 @@ Result<std::string> ClusterDirectory::allocate_address(uint32_t port_count) {
   return fmt::format("127.0.0.1:{}", next_port_ - port_count);
 }
 
-Result<void> ClusterDirectory::write_config_files(uint32_t previous_drive_count) {
+Result<void> ClusterDirectory::write_config_files(const ClusterShape& previous_shape) {
   const toml::table common = make_common_table(settings_);
   const bool is_new_cluster = !fs::exists(path_ / "cluster.json");
   if (is_new_cluster) ZS_TRY(write_private_file(path_ / "cluster.toml", format_toml(common)));
@@ -265,11 +266,16 @@ Result<void> ClusterDirectory::write_config_files(uint32_t previous_drive_count)
     if (node.role == "etcd") continue;
     const fs::path path = get_config_path(node);
     const bool is_new = is_new_cluster || !fs::exists(path);
-    if (!is_new && (node.role != "target" || shape_.drives == previous_drive_count)) continue;
+    const bool adds_drives = node.role == "target" && shape_.drives != previous_shape.drives;
+    const bool sets_replication =
+        node.role == "gateway" && shape_.replication != (is_new ? "" : previous_shape.replication);
+    if (!is_new && !adds_drives && !sets_replication) continue;
     toml::table config = is_new ? common : toml::parse_file(path.string());
     config.insert(node.role, make_node_table(*this, node));
+    if (toml::table* table = config["gateway"].as_table(); table != nullptr && sets_replication)
+      table->insert_or_assign("replication", shape_.replication);
     if (toml::array* drives = config["target"]["drives"].as_array()) {
-      for (uint32_t drive = is_new ? 0 : previous_drive_count; drive < shape_.drives; ++drive) {
+      for (uint32_t drive = is_new ? 0 : previous_shape.drives; drive < shape_.drives; ++drive) {
         drives->push_back(fmt::format("{}/drive-{}", node.data_directory, drive));
       }
     }

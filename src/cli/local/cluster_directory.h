@@ -19,6 +19,7 @@ struct ClusterShape {
   uint64_t zone_size = DriveSettings().zone_size;
   uint64_t block_size = DriveSettings().block_size;
   std::string backend = DriveSettings().backend;
+  std::string replication;  // If empty, the gateways' files omit the key, which release 0.3.0 would reject.
   uint32_t coordinators = 1;
   uint32_t threads = 1;
   uint32_t base_port = 9000;
@@ -77,7 +78,7 @@ class ClusterDirectory {
   Result<void> add_nodes(const std::string& role, uint32_t count);
   Result<void> allocate_internal_ports(LocalNode& node);
   Result<std::string> allocate_address(uint32_t port_count = 1);
-  Result<void> write_config_files(uint32_t previous_drive_count);
+  Result<void> write_config_files(const ClusterShape& previous_shape);
 
   std::filesystem::path path_;
   FileDescriptor lock_;

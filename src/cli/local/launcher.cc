@@ -132,11 +132,11 @@ Result<void> wait_until_serving(ClusterDirectory& directory, std::vector<LocalNo
   });
 }
 
-Result<void> restart_targets(ClusterDirectory& directory) {
-  for (LocalNode* target : directory.list_nodes("target")) {
-    ZS_TRY(stop_nodes(directory, {target}, SIGTERM));
-    ZS_TRY(start_nodes(directory, {target}));
-    ZS_TRY(wait_until_serving(directory, {target}));
+Result<void> restart_nodes(ClusterDirectory& directory, const std::vector<LocalNode*>& nodes) {
+  for (LocalNode* node : nodes) {
+    ZS_TRY(stop_nodes(directory, {node}, SIGTERM));
+    ZS_TRY(start_nodes(directory, {node}));
+    ZS_TRY(wait_until_serving(directory, {node}));
   }
   return {};
 }
@@ -187,6 +187,7 @@ Result<void> start_cluster(const std::string& path, const ClusterShape& shape,
   ZS_ASSIGN(ClusterDirectory directory, ClusterDirectory::open_directory(path, /*may_create=*/true));
   ZS_TRY(discard_lost_memory_cluster(directory));
   const uint32_t previous_drive_count = directory.list_nodes().empty() ? shape.drives : directory.get_shape().drives;
+  const std::string previous_replication = directory.get_shape().replication;
   ZS_TRY(directory.apply_shape(shape, given_fields));
   std::vector<LocalNode*> stopped = directory.list_nodes();
   std::erase_if(stopped, [&](const LocalNode* node) { return directory.is_running(*node); });
@@ -195,7 +196,13 @@ Result<void> start_cluster(const std::string& path, const ClusterShape& shape,
   // A cluster that runs but does not serve stays up, so that `zonestore status` can explain why.
   if (has_error(result, ErrorCode::kIoError)) ZS_TRY(stop_nodes(directory, stopped));
   ZS_TRY(result);
-  if (directory.get_shape().drives > previous_drive_count) ZS_TRY(restart_targets(directory));
+  if (directory.get_shape().drives > previous_drive_count)
+    ZS_TRY(restart_nodes(directory, directory.list_nodes("target")));
+  if (directory.get_shape().replication != previous_replication) {
+    std::vector<LocalNode*> gateways = directory.list_nodes("gateway");
+    std::erase_if(gateways, [&](const LocalNode* node) { return std::ranges::count(stopped, node) > 0; });
+    ZS_TRY(restart_nodes(directory, gateways));
+  }
   print_client_settings(directory);
   print_upgrade_command(directory);
   return {};

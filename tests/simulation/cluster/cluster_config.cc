@@ -27,6 +27,7 @@ GatewayConfig draw_gateway_config(Random& random) {
   config.range.min_segments_to_separate_ages = config.range.max_tail_segments;
   config.range.max_tail_age = random.draw_duration(1s, 16s);
   config.range.min_hedge_delay = random.draw_value<Duration>({500us, 25ms, 25ms});
+  config.range.replication = config.range.max_tail_records % 3 == 0 ? Replication::kDirect : Replication::kRelay;
   config.range.index = {.block_bytes = random.draw_log_uniform(256, 32 << 10),
                         .table_bytes = random.draw_log_uniform(2 << 10, 256 << 10),
                         .entries_per_step = random.draw_log_uniform(4, 1024)};
@@ -49,6 +50,7 @@ TargetConfig draw_target_config(Random& random) {
   config.scrub_interval = random.draw_duration(8s, 32s);
   config.offset_cache_bytes = random.draw_value<size_t>({1 << 10, 1 << 20});
   config.max_page_entry_count = random.draw_log_uniform(4, 1024);
+  if (config.max_page_entry_count % 4 == 0) config.max_relayed_bytes = 128 << 10;
   return config;
 }
 

@@ -12,10 +12,18 @@ namespace {
 constexpr uint64_t kChunkSize = 100;
 constexpr Duration kStepTimeout = 10s;
 
+constexpr size_t kScheduleCount = 8;
+
+// Each schedule runs with both kinds of replication.
+ClusterConfig make_config(uint64_t seed) {
+  ClusterConfig config{.gateway_count = 3};
+  config.gateway.range.replication = seed / kScheduleCount % 2 == 0 ? Replication::kDirect : Replication::kRelay;
+  return config;
+}
+
 class TakeoverRun : TestHarness {
  public:
-  TakeoverRun(uint64_t seed, TraceLevel trace_level)
-      : TestHarness(seed, {.gateway_count = 3}, trace_level), seed_(seed) {}
+  TakeoverRun(uint64_t seed, TraceLevel trace_level) : TestHarness(seed, make_config(seed), trace_level), seed_(seed) {}
 
   RunResult execute_schedule() {
     static constexpr std::array kSchedules{
@@ -23,6 +31,7 @@ class TakeoverRun : TestHarness {
         &TakeoverRun::restart_witness_after_seal,  &TakeoverRun::duplicate_allocations_after_restart,
         &TakeoverRun::recover_partial_write,       &TakeoverRun::expose_discarded_records,
         &TakeoverRun::recover_hedged_write,        &TakeoverRun::roll_back_only_witness};
+    static_assert(kSchedules.size() == kScheduleCount);
     cluster.get_network().on_idempotent_request = [this](uint16_t method_id, Simulator::Action deliver_duplicate) {
       if (method_id == kAllocateZone.id) duplicate_allocations_.push_back(std::move(deliver_duplicate));
     };
@@ -170,6 +179,8 @@ class TakeoverRun : TestHarness {
   // Requires: a later owner has appended the second chunk. Any definite answer then violates linearizability.
   void send_stale_requests(Node& owner) {
     owner.process.resume_process();
+    // Whichever request is first meets the seals of the open segment.
+    if (random_.draw_boolean()) run_task(send_append(&owner, 1, 1s));
     run_task(client.get_object(trip_, {}, {.gateway = &owner, .timeout = 1s}));
     run_task(send_append(&owner, 1, 1s));
   }
@@ -191,7 +202,10 @@ class TakeoverRun : TestHarness {
   // With its clock stopped, the owner does not hedge.
   void restrict_log_to_first_target(Node& owner) {
     owner.process.stop_clock();
-    for (const Node* target : {log_targets_[1], log_targets_[2]}) set_link_state(owner, *target, LinkState::kDropping);
+    for (const Node* target : {log_targets_[1], log_targets_[2]}) {
+      set_link_state(owner, *target, LinkState::kDropping);
+      set_link_state(*log_targets_[0], *target, LinkState::kDropping);  // It may be the relay.
+    }
   }
 
   // Returns before the next owner starts its recovery, in which its requests to `silent_targets` are lost.
