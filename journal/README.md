@@ -40,6 +40,8 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [overload.md](overload.md) | Load shedding, credits, read pacing, TLS reconnects and stalled readers |
 | | [write-queue.md](write-queue.md) | The owner orders writes by their first attempt, with tickets and grants |
 | | [read-path.md](read-path.md) | The chunk cache, zero-copy replies and vectorized MD5 |
+| | [large-bodies.md](large-bodies.md) | Copies at the targets, hashing on worker threads, and the limits of one stream |
+| | [owner-routing.md](owner-routing.md) | A port per thread, and how HAProxy learns the owners |
 | | [following.md](following.md) | Streaming a live trip: hints from the owner, stalled followers, proxies and players |
 | | [build-flags.md](build-flags.md) | Profile-guided and link-time optimization |
 | | [cache-misses.md](cache-misses.md) | What reads, small batches and cache misses cost; huge pages and prefetching |
@@ -49,7 +51,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [gateway-cost.md](gateway-cost.md) | What the front end, reads and GC cost a gateway, and each attempt to lower it |
 | | [batched-data-path.md](batched-data-path.md) | The rebuilt RPC layer, the cost by part, and scheduling trials |
 | | [gateway-batches.md](gateway-batches.md) | Fixed-layout writes and log records, and requests without coroutines at the owner |
-| | [tls-cost.md](tls-cost.md) | Vector AES through an OpenSSL provider |
+| | [tls-cost.md](tls-cost.md) | Vector AES through an OpenSSL provider, and handshakes off the event loop |
 | Testing | [simulation.md](simulation.md) | The simulator, and the bugs that it found |
 | | [planted-bugs.md](planted-bugs.md) | Whether the simulator detects known bugs |
 | | [fault-tests.md](fault-tests.md) | Faults on real processes |

@@ -97,6 +97,13 @@ Task<Result<void>> BucketClient::send_guarded_write(const pb::Bucket& bucket, Wr
   co_return status;
 }
 
+Task<Result<pb::StageCopiesResponse>> BucketClient::stage_copies(std::string_view object_key,
+                                                                 pb::StageCopiesRequest& request) {
+  request.set_key(make_index_key(bucket_->bucket_id(), object_key));
+  request.set_bucket_generation(bucket_->generation());
+  return ranges_->stage_copies(request, caller_);
+}
+
 Task<Result<void>> BucketClient::admit_body(std::string_view object_key) {
   if (!bucket_) co_return {};
   co_return co_await ranges_->admit_body(make_index_key(bucket_->bucket_id(), object_key), caller_);

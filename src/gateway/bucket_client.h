@@ -29,6 +29,9 @@ class BucketClient {
   void stop_reporting_generation() { generation_ = nullptr; }
   // See RangeClient::admit_body().
   Task<Result<void>> admit_body(std::string_view object_key);
+  // See RangeClient::stage_copies(). It sets the key and the bucket generation. Requires: a request has succeeded.
+  Task<Result<pb::StageCopiesResponse>> stage_copies(std::string_view object_key, pb::StageCopiesRequest& request);
+  bool can_stage_copies() const { return ranges_->can_stage_copies(); }
   bool is_isolated() const { return ranges_->is_isolated(); }
 
  private:

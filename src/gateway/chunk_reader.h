@@ -39,6 +39,9 @@ class ChunkReader final : public ObjectReader {
   // Saves all remaining locations, and renews the lease on their segments. See ReadLeases. From then on, a caller
   // that stalls loses its read-ahead.
   void retain_version() override;
+  uint64_t estimate_chunk_bytes() const override;
+  Task<Result<pb::ChunkPage>> locate_chunks(uint64_t offset) override;
+  Task<Result<std::unique_ptr<ObjectReader>>> open_range(uint64_t start_offset, uint64_t end_offset) override;
 
  private:
   struct Batch {
@@ -61,7 +64,6 @@ class ChunkReader final : public ObjectReader {
   bool save_page(const pb::ChunkPage& page);
   Task<> save_pages(uint64_t offset);
   bool restore_page(uint64_t offset);
-  Task<Result<pb::ChunkPage>> request_page(uint64_t offset);
   void discard_batches();
   void release_read_ahead();
   Task<Batch> read_next_batch();

@@ -17,6 +17,8 @@
 
 namespace zonestore {
 
+class ObjectReader;
+
 // A request body.
 class BodySource {
  public:
@@ -27,6 +29,10 @@ class BodySource {
   virtual ReadyOrTask<Result<BufferChain>> read_bytes(size_t length) = 0;
   // Called once, after the last byte. Verifies the body; nothing becomes visible unless it succeeds.
   virtual ReadyOrTask<Result<BodyDigests>> finish_body() = 0;
+
+  // The stored bytes that the body consists of, if any. If targets copy them, skip_bytes() replaces all read_bytes().
+  virtual ObjectReader* get_stored_source() const { return nullptr; }
+  virtual Task<Result<void>> skip_bytes() { co_return {}; }
 };
 
 // Streams one byte range of one version at one size, reading ahead within a memory budget.
@@ -39,11 +45,27 @@ class ObjectReader {
   virtual uint64_t get_end_offset() const = 0;
   // Returns verified bytes, or an empty chain at the end. No target is read before the first call.
   virtual Task<Result<BufferChain>> read_next() = 0;
+  // Calls read_next() until `pending` has `size` bytes. Requires: that many remain.
+  Task<Result<void>> read_at_least(size_t size, BufferChain& pending) {
+    while (pending.size() < size) {
+      ZS_CO_ASSIGN(BufferChain bytes, co_await read_next());
+      if (bytes.empty()) co_return make_error(ErrorCode::kInternal, "the reader ended before size={}", size);
+      pending.append(std::move(bytes));
+    }
+    co_return {};
+  }
   // Lets the read continue after an overwrite or a delete, as far as memory and free zones permit. Call it at most
   // once, before read_next(). A copy must not: if it is part of a move, its success would delete the newer version.
   virtual void retain_version() {}
   // A paced reader reads only one small batch ahead.
   void set_paced(bool is_paced) { is_paced_ = is_paced; }
+
+  // The mean length of the first chunks. Requires: read_next() has not been called.
+  virtual uint64_t estimate_chunk_bytes() const = 0;
+  // These two concern the same version, and do not affect read_next(). Errors: also kObjectChanged.
+  // Returns the current locations of one or more chunks of the range, from the one that contains `offset`.
+  virtual Task<Result<pb::ChunkPage>> locate_chunks(uint64_t offset) = 0;
+  virtual Task<Result<std::unique_ptr<ObjectReader>>> open_range(uint64_t start_offset, uint64_t end_offset) = 0;
 
  protected:
   bool is_paced_ = false;

@@ -1,6 +1,7 @@
 #include "gateway/object_writer.h"
 
 #include "base/probe.h"
+#include "gateway/body_copier.h"
 #include "gateway/chunk_checksums.h"
 #include "protocol/etag.h"
 #include "protocol/range_methods.h"
@@ -69,7 +70,9 @@ Task<Result<WriteResponse>> ObjectWriter::start_large_body(TaskScope& refresh_sc
   if (begun->is_possible_retry) co_return begun;
   write_.upload = begun->upload;
   refresh_scope.spawn(refresh_staged_body());
-  ZS_CO_TRY(co_await stage_pieces());
+  ObjectReader* const source = body_.get_stored_source();
+  const bool copies_chunks = source != nullptr && client_.can_stage_copies() && BodyCopier::is_worthwhile(*source);
+  ZS_CO_TRY(co_await (copies_chunks ? stage_copy(*source) : stage_pieces()));
   co_return {};
 }
 
@@ -87,15 +90,9 @@ Task<> ObjectWriter::refresh_staged_body() {
 Task<Result<void>> ObjectWriter::stage_pieces() {
   Result<void> staging_result;
   Semaphore request_slots(kMaxStagingRequestCount);
-  const auto stage_piece = [&](uint64_t offset, BufferChain payload, Semaphore::Permit) -> Task<> {
-    WriteRequest request;
-    request.step = WriteStep::kStageBody;
-    request.upload = write_.upload;
-    request.body_offset = offset;
-    request.payload = std::move(payload);
-    add_chunk_checksums(request);
-    const Result<WriteResponse> response = co_await send_piece(request);
-    if (!response && staging_result) staging_result = make_staging_error(response.error());
+  const auto stage_in_slot = [&](uint64_t offset, BufferChain payload, Semaphore::Permit) -> Task<> {
+    if (Result<void> staged = co_await stage_piece(offset, std::move(payload)); staging_result)
+      staging_result = std::move(staged);
   };
 
   TaskScope scope;
@@ -104,12 +101,35 @@ Task<Result<void>> ObjectWriter::stage_pieces() {
     Semaphore::Permit slot = co_await request_slots.acquire();
     ZS_CO_TRY(staging_result);
     ZS_CO_ASSIGN(BufferChain payload, co_await body_.read_bytes(kMaxRequestPayloadSize));
-    scope.spawn(stage_piece(offset, std::move(payload), std::move(slot)));
+    scope.spawn(stage_in_slot(offset, std::move(payload), std::move(slot)));
   }
   co_await scope.join_tasks();
   ZS_CO_TRY(staging_result);
 
   write_.body_offset = offset;
+  co_return {};
+}
+
+Task<Result<void>> ObjectWriter::stage_copy(ObjectReader& source) {
+  Result<void> skipped;
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> { skipped = co_await body_.skip_bytes(); });
+  BodyCopier copier(source, client_, key_, write_.upload, std::bind_front(&ObjectWriter::stage_piece, this));
+  ZS_CO_TRY(co_await copier.stage_body());
+  co_await scope.join_tasks();
+  write_.body_offset = body_.get_size();
+  co_return skipped;
+}
+
+Task<Result<void>> ObjectWriter::stage_piece(uint64_t offset, BufferChain payload) {
+  WriteRequest request;
+  request.step = WriteStep::kStageBody;
+  request.upload = write_.upload;
+  request.body_offset = offset;
+  request.payload = std::move(payload);
+  add_chunk_checksums(request);
+  const Result<WriteResponse> response = co_await send_piece(request);
+  if (!response) co_return make_staging_error(response.error());
   co_return {};
 }
 

@@ -20,6 +20,9 @@ class ObjectWriter {
   Task<Result<WriteResponse>> start_large_body(TaskScope& refresh_scope);
   Task<> refresh_staged_body();
   Task<Result<void>> stage_pieces();
+  // Stages the whole body.
+  Task<Result<void>> stage_copy(ObjectReader& source);
+  Task<Result<void>> stage_piece(uint64_t offset, BufferChain payload);
   Task<Result<WriteResponse>> send_piece(WriteRequest& request);
   // Handles every response but a plain success.
   Task<Result<WriteResponse>> resolve_outcome(Result<WriteResponse> response);

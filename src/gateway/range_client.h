@@ -9,6 +9,7 @@
 #include "gateway/credit_queue.h"
 #include "gateway/grant_client.h"
 #include "gateway/mutation_fence.h"
+#include "protocol/chunk_copy_methods.h"
 
 namespace zonestore {
 
@@ -37,6 +38,9 @@ class RangeClient {
   Task<Result<pb::RangeResponse>> send_request(const pb::RangeRequest& request);
   // Waits for a turn among the writes to the owner of `key`, unless that owner is failing. Errors: kOverloaded.
   Task<Result<void>> admit_body(std::string key, const Caller* caller);
+  bool can_stage_copies() const { return is_feature_enabled(view_.get_cluster_version(), Feature::kChunkCopies); }
+  // Makes one attempt, which needs no credit. Requires: can_stage_copies().
+  Task<Result<pb::StageCopiesResponse>> stage_copies(const pb::StageCopiesRequest& request, const Caller* caller);
 
   void set_gateway_thread_count(uint32_t count) { gateway_thread_count_ = std::max(count, 1U); }
 

@@ -22,6 +22,14 @@ MaintenanceServices::MaintenanceServices(NodeEnvironment environment, SegmentSer
 void MaintenanceServices::register_handlers(RpcDispatcher& dispatcher) {
   dispatcher.register_handler(kPollSegments,
                               [this](pb::PollSegmentsRequest request) { return answer_poll(std::move(request)); });
+  dispatcher.register_handler(kStageCopies,
+                              [this](pb::StageCopiesRequest request, const BufferChain&, RpcResponder responder) {
+                                if (const Result<RangeMaintenance*> range = find_range(request.key())) {
+                                  (*range)->chunk_copier_.start_copy(std::move(request), std::move(responder));
+                                } else {
+                                  responder.send_reply(std::unexpected(range.error()));
+                                }
+                              });
 }
 
 void MaintenanceServices::fill_report(pb::NodeReport& report) const {

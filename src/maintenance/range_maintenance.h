@@ -2,6 +2,7 @@
 
 #include "lifecycle/lifecycle_worker.h"
 #include "maintenance/backing_compactor.h"
+#include "maintenance/chunk_copier.h"
 #include "maintenance/garbage_collector.h"
 #include "maintenance/kept_trip_evictor.h"
 #include "maintenance/maintenance_services.h"
@@ -46,6 +47,7 @@ class RangeMaintenance {
   SegmentRecoder recoder_{context_, monitor_, collector_};
   LifecycleWorker lifecycle_;
   KeptTripEvictor evictor_{context_, services_.kept_trips_};
+  ChunkCopier chunk_copier_{context_, services_};
   TaskScope scope_;
 };
 

@@ -20,6 +20,7 @@ enum class Feature : uint8_t {
   kInitiationDates,
   kUnrecordedRevocations,
   kRehearsals,
+  kChunkCopies,
   kCodedSegments,
   kFollowing,
   kTargetTimes,
@@ -34,6 +35,7 @@ constexpr uint32_t get_required_version(Feature feature) {
     case Feature::kInitiationDates:
     case Feature::kUnrecordedRevocations:
     case Feature::kRehearsals:
+    case Feature::kChunkCopies:
     case Feature::kCodedSegments:
     case Feature::kFollowing:
     case Feature::kTargetTimes:

@@ -58,4 +58,20 @@ Result<std::vector<LogWrite>> plan_chunk_moves(ObjectIndex& index, std::span<con
   return writes;
 }
 
+Result<LogWrite> plan_staged_copies(CommittedState& state, const pb::Segment& destination, uint64_t bucket_generation,
+                                    const std::vector<ChunkMove>& moves) {
+  const LiveChunk& first = moves.front().chunk;
+  if (state.is_bucket_closed(get_bucket_id(first.key), bucket_generation))
+    return make_error(ErrorCode::kBucketClosed, "generation={} of the bucket is closed", bucket_generation);
+  ZS_ASSIGN(const std::optional<pb::UploadInfo> upload, state.get_index().find_upload(first.key, first.id));
+  if (!upload || upload->kind() != pb::UPLOAD_KIND_BODY) {
+    ZS_PROBE("copy.staged_body_missing");
+    return make_error(ErrorCode::kObjectChanged, "the staged body was removed or committed during the copy");
+  }
+  LogWrite write;
+  write.record.moves = moves;
+  *write.record.get_or_create_message().add_put_segments() = destination;
+  return write;
+}
+
 }  // namespace zonestore

@@ -17,4 +17,9 @@ Result<std::optional<LiveChunk>> identify_live_chunk(ObjectIndex& index, Segment
 Result<std::vector<LogWrite>> plan_chunk_moves(ObjectIndex& index, std::span<const LogRecord* const> pending_drops,
                                                const pb::Segment& destination, std::vector<ChunkMove> moves);
 
+// Returns the record that adds `moves` to their staged body, from `destination`. It is a lookup in the sense of
+// CommittedState::read_index(). Requires: the caller holds the key's lock. Errors: kBucketClosed, kObjectChanged.
+Result<LogWrite> plan_staged_copies(CommittedState& state, const pb::Segment& destination, uint64_t bucket_generation,
+                                    const std::vector<ChunkMove>& moves);
+
 }  // namespace zonestore

@@ -373,6 +373,17 @@ Task<Result<void>> Range::commit_moves(pb::Segment destination, std::vector<Chun
   co_return co_await parts_->log.commit_records(std::move(writes));
 }
 
+Task<Result<void>> Range::commit_copies(pb::Segment destination, uint64_t bucket_generation,
+                                        std::vector<ChunkMove> moves) {
+  KeyLocks::Lock lock = co_await parts_->locks.lock_key(moves.front().chunk.key);
+  const auto plan_record = [&] { return plan_staged_copies(parts_->state, destination, bucket_generation, moves); };
+  ZS_CO_ASSIGN(LogWrite write, co_await parts_->state.read_index(plan_record));
+  write.pin = parts_->allocator.pin_segment(destination.segment_id());
+  ZS_CO_ASSIGN(const uint64_t lsn, parts_->log.submit_records({&write, 1}));
+  lock.release();  // No validation reads staged chunks.
+  co_return co_await parts_->log.wait_for_commit(lsn);
+}
+
 Task<Result<void>> Range::commit_segments(std::vector<pb::Segment> segments) {
   std::vector<LogWrite> writes(std::max<size_t>(segments.size(), 1));
   for (size_t index = 0; index < segments.size(); ++index) {

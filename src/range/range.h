@@ -92,6 +92,9 @@ class Range {
   Result<std::optional<LiveChunk>> find_live_chunk(SegmentId segment_id, const pb::RecordHeader& record);
   // Adds or updates `destination`, and moves the chunks that have not changed. All commit together.
   Task<Result<void>> commit_moves(pb::Segment destination, std::vector<ChunkMove> moves);
+  // Adds or updates `destination`, and makes its records the chunks of a staged body. Requires: `moves` is not empty,
+  // and has one stream. Errors: also those of plan_staged_copies().
+  Task<Result<void>> commit_copies(pb::Segment destination, uint64_t bucket_generation, std::vector<ChunkMove> moves);
   // Replaces the replicas of each entry whose replica_version is lower.
   Task<Result<void>> commit_segments(std::vector<pb::Segment> segments);
   // Removes the entries. Fails with kConflict, and no effect, if any is referenced. With or without ids,

@@ -27,16 +27,42 @@ Result<void> check_priority(pb::CopyPriority priority) {
   return make_error(ErrorCode::kInvalidArgument, "priority={} is unknown", std::to_underlying(priority));
 }
 
+Result<void> rename_chunk(const pb::CopyChunksRequest::Chunk& chunk, ZoneRecord& record) {
+  RecordFields& fields = record.fields;
+  if (fields.content_tag != chunk.source_content_tag() || fields.payload_length != chunk.length()) {
+    return make_error(ErrorCode::kCorruption, "the source of record_number={} has a wrong content tag or length",
+                      fields.record_number);
+  }
+  fields.lsn = 0;  // It was a position in the log of the source's range.
+  fields.content_tag = chunk.content_tag();
+  fields.metadata_length = chunk.metadata().size();
+  record.metadata = chunk.metadata();
+  return {};
+}
+
 }  // namespace
 
 void CopyService::register_handlers(RpcDispatcher& dispatcher) {
-  dispatcher.register_handler(kCopyRecords, std::bind_front(&CopyService::copy_records, this));
-  dispatcher.register_handler(kCopyCodedRecords, std::bind_front(&CopyService::copy_records, this));
+  const auto copy_unchanged = [this](const CopyRecordsRequest& request) { return copy_records(request, nullptr); };
+  dispatcher.register_handler(kCopyRecords, copy_unchanged);
+  dispatcher.register_handler(kCopyCodedRecords, copy_unchanged);
+  dispatcher.register_handler(kCopyChunks, std::bind_front(&CopyService::copy_chunks, this));
   dispatcher.register_handler(kCopyReplica, std::bind_front(&CopyService::copy_replica, this));
   dispatcher.register_handler(kChargeCopyBatch, std::bind_front(&CopyService::charge_copy_batch, this));
 }
 
-Task<Result<SpaceResponse>> CopyService::copy_records(const CopyRecordsRequest& request) {
+Task<Result<SpaceResponse>> CopyService::copy_chunks(const pb::CopyChunksRequest& request) {
+  CopyRecordsRequest copy;
+  ZS_CO_TRY(copy.decode(Buffer::copy_from(request.copy_records())));
+  if (std::cmp_not_equal(copy.records.size(), request.chunks_size())) {
+    co_return make_error(ErrorCode::kInvalidArgument, "chunk_count={} differs from record_count={}",
+                         request.chunks_size(), copy.records.size());
+  }
+  co_return co_await copy_records(copy, &request);
+}
+
+Task<Result<SpaceResponse>> CopyService::copy_records(const CopyRecordsRequest& request,
+                                                      const pb::CopyChunksRequest* renaming) {
   ZS_CO_ASSIGN(const auto destination, directory_.find_writable_replica(request.destination, request.root_sequence));
   for (const pb::Segment& segment : request.coded_segments) ZS_CO_TRY(check_members(segment));
   for (const auto& [source, record_number] : request.records) {
@@ -57,6 +83,12 @@ Task<Result<SpaceResponse>> CopyService::copy_records(const CopyRecordsRequest& 
     if (!source.is_coded()) return std::nullopt;
     return locate_coded_record(request.coded_segments[source.first_index], record_number).value();
   };
+  if (renaming != nullptr) {
+    job.rename_record = [&](ZoneRecord& record) {
+      const auto index = static_cast<int>(record.fields.record_number - request.first_record_number);
+      return rename_chunk(renaming->chunks(index), record);
+    };
+  }
   ZS_CO_TRY(co_await run_job(job));
   co_return SpaceResponse{directory_.get_space()};
 }
@@ -182,6 +214,9 @@ Task<Result<void>> CopyService::copy_batches(CopyJob& job, int worker_index) {
         fetch = await_fetch(std::move(fetch), permit);
       }
       ZS_CO_TRY(co_await fetch);
+      if (job.rename_record) {
+        for (ZoneRecord& record : batch.records) ZS_CO_TRY(job.rename_record(record));
+      }
       write_time = context_.runtime.get_time();
       if (job.priority) {
         for (const uint32_t target_id : coded.list_source_targets())

@@ -3,13 +3,15 @@
 #include <functional>
 #include <optional>
 
+#include "protocol/chunk_copy_methods.h"
 #include "target/copy_pacer.h"
 #include "target/member_plan.h"
 #include "target/repair_plan.h"
 
 namespace zonestore {
 
-// The handlers of CopyRecords (GC) and CopyReplica (repair, and the parity of a new coded segment).
+// The handlers of CopyRecords (GC), CopyChunks (CopyObject) and CopyReplica (repair, and the parity of a new coded
+// segment).
 class CopyService {
  public:
   CopyService(TargetContext& context, ReplicaDirectory& directory, RpcTransport& transport, ClusterView& view)
@@ -27,6 +29,7 @@ class CopyService {
     std::function<CopyItem(size_t)> make_item;
     std::function<std::optional<CodedRecord>(size_t)> find_coded_record;  // May be empty.
     MemberPlan* member_plan = nullptr;                                    // If a CopyReplica writes a member.
+    std::function<Result<void>(ZoneRecord&)> rename_record;               // May be empty.
     std::optional<pb::CopyPriority> priority;                             // Of a repair.
     uint32_t freed_percent = 0;                                           // Of GC.
     size_t next_index = 0;
@@ -35,7 +38,9 @@ class CopyService {
     TaskScope workers;
   };
 
-  Task<Result<SpaceResponse>> copy_records(const CopyRecordsRequest& request);
+  Task<Result<SpaceResponse>> copy_chunks(const pb::CopyChunksRequest& request);
+  // `renaming` is null for GC.
+  Task<Result<SpaceResponse>> copy_records(const CopyRecordsRequest& request, const pb::CopyChunksRequest* renaming);
   Task<Result<pb::CopyReplicaResponse>> copy_replica(pb::CopyReplicaRequest request);
   Task<Result<void>> copy_union(CopyJob& job, const pb::CopyReplicaRequest& request);
   Task<Result<void>> copy_rows(CopyJob& job, const pb::CopyReplicaRequest& request);

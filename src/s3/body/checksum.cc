@@ -15,10 +15,10 @@ struct DigestImplementations {
   const EVP_MD* sha256 = EVP_MD_fetch(nullptr, "SHA256", nullptr);
 };
 
-EVP_MD_CTX* start_digest(const EVP_MD* implementation) {
+std::shared_ptr<EVP_MD_CTX> start_digest(const EVP_MD* implementation) {
   EVP_MD_CTX* context = EVP_MD_CTX_new();
   ZS_CHECK(EVP_DigestInit_ex2(context, implementation, nullptr) == 1);
-  return context;
+  return {context, EVP_MD_CTX_free};
 }
 
 std::string finish_digest(EVP_MD_CTX* context) {
@@ -48,14 +48,12 @@ std::string format_checksum(const Checksum& checksum, uint32_t part_count) {
   return text;
 }
 
-void BodyHasher::ContextDeleter::operator()(EVP_MD_CTX* context) const { EVP_MD_CTX_free(context); }
-
 BodyHasher::BodyHasher(bool needs_md5, pb::ChecksumAlgorithm algorithm)
     : algorithm_(algorithm), crc_algorithm_(get_crc_algorithm(algorithm)) {
   static const DigestImplementations kImplementations;
   if (needs_md5) md5_.emplace();
-  if (algorithm == pb::CHECKSUM_SHA1) sha_.reset(start_digest(kImplementations.sha1));
-  if (algorithm == pb::CHECKSUM_SHA256) sha_.reset(start_digest(kImplementations.sha256));
+  if (algorithm == pb::CHECKSUM_SHA1) sha_ = start_digest(kImplementations.sha1);
+  if (algorithm == pb::CHECKSUM_SHA256) sha_ = start_digest(kImplementations.sha256);
 }
 
 void BodyHasher::update_checksum(std::string_view bytes) {
@@ -68,13 +66,32 @@ void BodyHasher::add_bytes(std::string_view bytes) {
   if (md5_) md5_->add_bytes(bytes);
 }
 
-std::optional<Task<>> BodyHasher::add_bytes(const BufferChain& bytes, Md5Batcher& batcher) {
+std::optional<Task<>> BodyHasher::add_bytes(const BufferChain& bytes, HashWorkers& workers) {
+  if ((md5_ || sha_) && (is_busy() || workers.accepts_piece(bytes.size()))) return hash_in_background(bytes, workers);
   for (const Buffer& buffer : bytes) update_checksum(buffer.view());
   if (!md5_) return std::nullopt;
-  return batcher.add_bytes(*md5_, bytes);
+  return workers.get_md5_batcher().add_bytes(*md5_, bytes);
+}
+
+Task<> BodyHasher::hash_in_background(BufferChain bytes, HashWorkers& workers) {
+  if (crc_algorithm_) {
+    for (const Buffer& buffer : bytes) update_checksum(buffer.view());
+  }
+  co_await wait_until_idle();
+  if (!background_scope_) background_scope_ = std::make_unique<TaskScope>();
+  if (md5_) background_scope_->start_task(workers.add_md5_bytes(*md5_, bytes));
+  if (!sha_) co_return;
+  background_scope_->start_task(workers.run_function([sha = sha_, piece = std::move(bytes)] {
+    for (const Buffer& buffer : piece) EVP_DigestUpdate(sha.get(), buffer.data(), buffer.size());
+  }));
+}
+
+Task<> BodyHasher::wait_until_idle() {
+  if (is_busy()) co_await background_scope_->join_tasks();
 }
 
 BodyDigests BodyHasher::finish_digests() {
+  ZS_CHECK(!is_busy());
   BodyDigests digests;
   if (md5_) digests.md5 = Md5Digest(md5_->finish_digest());
   if (sha_) digests.checksum = {algorithm_, finish_digest(sha_.get())};

@@ -12,7 +12,7 @@
 #include "base/result.h"
 #include "gateway/object_service.h"
 #include "protocol/checksum.h"
-#include "s3/body/md5_batcher.h"
+#include "s3/body/hash_workers.h"
 
 namespace zonestore {
 
@@ -56,22 +56,24 @@ class BodyHasher {
   BodyHasher(bool needs_md5, pb::ChecksumAlgorithm algorithm);
 
   void add_bytes(std::string_view bytes);
-  // The caller awaits the returned task, which exists only if the MD5 is needed.
-  [[nodiscard]] std::optional<Task<>> add_bytes(const BufferChain& bytes, Md5Batcher& batcher);
+  // The caller awaits the returned task, if there is one. A large piece is hashed in the background after that, so the
+  // caller can receive the next one meanwhile.
+  [[nodiscard]] std::optional<Task<>> add_bytes(const BufferChain& bytes, HashWorkers& workers);
+  bool is_busy() const { return background_scope_ && !background_scope_->empty(); }
+  Task<> wait_until_idle();
+  // Requires: !is_busy().
   BodyDigests finish_digests();
 
  private:
-  struct ContextDeleter {
-    void operator()(EVP_MD_CTX* context) const;
-  };
-
   void update_checksum(std::string_view bytes);
+  Task<> hash_in_background(BufferChain bytes, HashWorkers& workers);
 
   pb::ChecksumAlgorithm algorithm_ = pb::CHECKSUM_NONE;
   std::optional<CrcAlgorithm> crc_algorithm_;
   uint64_t crc_ = 0;
-  std::unique_ptr<EVP_MD_CTX, ContextDeleter> sha_;
+  std::shared_ptr<EVP_MD_CTX> sha_;  // A worker may outlive this object.
   std::optional<Md5> md5_;
+  std::unique_ptr<TaskScope> background_scope_;
 };
 
 }  // namespace zonestore

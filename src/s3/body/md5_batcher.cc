@@ -7,13 +7,12 @@
 #include <array>
 #include <boost/container/static_vector.hpp>
 #include <cstring>
+#include <list>
 
 namespace zonestore {
 namespace {
 
-constexpr size_t kLaneCount = 8;
-// Fewer streams are hashed faster one after another.
-constexpr size_t kMinLaneCount = 3;
+constexpr size_t kLaneCount = kMd5LaneCount;
 constexpr size_t kMinBatchedBytes = 4096;
 
 using Vector [[gnu::vector_size(kLaneCount * sizeof(uint32_t))]] = uint32_t;
@@ -122,17 +121,28 @@ Task<> Md5Batcher::add_bytes(Md5& md5, BufferChain bytes) {
   if (job.bytes.size() >= kMinBatchedBytes) {
     jobs_.push_back(job);
     co_await runtime_.yield();
-    if (job.is_linked()) run_jobs();
+    if (job.is_linked()) run_jobs(jobs_);
   }
   for (const Buffer& buffer : job.bytes) md5.add_bytes(buffer.view());
 }
 
+void Md5Batcher::hash_inputs(std::span<Input> inputs) {
+  std::list<Job> jobs;
+  IntrusiveList<Job> queue;
+  for (Input& input : inputs)
+    queue.push_back(jobs.emplace_back(Job{.md5 = input.md5, .bytes = std::move(input.bytes)}));
+  run_jobs(queue);
+  for (const Job& job : jobs) {
+    for (const Buffer& buffer : job.bytes) job.md5.add_bytes(buffer.view());
+  }
+}
+
 // Leaves the bytes for which too few lanes are busy to their callers.
-void Md5Batcher::run_jobs() {
+void Md5Batcher::run_jobs(IntrusiveList<Job>& jobs) {
   boost::container::static_vector<Job*, kLaneCount> running;
   while (true) {
-    for (; running.size() < kLaneCount && !jobs_.empty(); jobs_.pop_front()) running.push_back(&jobs_.front());
-    if (running.size() < kMinLaneCount) return;
+    for (; running.size() < kLaneCount && !jobs.empty(); jobs.pop_front()) running.push_back(&jobs.front());
+    if (running.size() < kMinMd5LaneCount) return;
     const auto shortest = std::ranges::min_element(running, {}, &Job::align_to_block);
     const size_t block_count = (*shortest)->align_to_block();
     if (block_count == 0) {

@@ -2,6 +2,7 @@
 
 #include <openssl/md5.h>
 
+#include <span>
 #include <string>
 
 #include "base/buffer.h"
@@ -9,6 +10,10 @@
 #include "runtime/task.h"
 
 namespace zonestore {
+
+inline constexpr size_t kMd5LaneCount = 8;
+// Fewer streams are hashed faster one after another.
+inline constexpr size_t kMinMd5LaneCount = 3;
 
 class Md5 {
  public:
@@ -32,6 +37,13 @@ class Md5Batcher {
   // Waits at most one iteration of the event loop for other callers.
   Task<> add_bytes(Md5& md5, BufferChain bytes);
 
+  struct Input {
+    Md5 md5;
+    BufferChain bytes;
+  };
+  // Hashes all `inputs` at once, on any thread.
+  static void hash_inputs(std::span<Input> inputs);
+
  private:
   struct Job : ListHook {
     // Hashes bytes until `bytes` starts with whole, contiguous blocks, and returns their count: 0 at its end.
@@ -41,7 +53,7 @@ class Md5Batcher {
     BufferChain bytes;
   };
 
-  void run_jobs();
+  static void run_jobs(IntrusiveList<Job>& jobs);
 
   Runtime& runtime_;
   IntrusiveList<Job> jobs_;

@@ -23,6 +23,13 @@ Task<Result<BufferChain>> return_after(Task<> task, BufferChain bytes) {
   co_return bytes;
 }
 
+Task<Result<BufferChain>> return_after_hashing(std::optional<Task<>> first, std::optional<Task<>> second,
+                                               BufferChain bytes) {
+  if (first) co_await *first;
+  if (second) co_await *second;
+  co_return bytes;
+}
+
 }  // namespace
 
 std::unexpected<Error> translate_read_error(const Error& error) {
@@ -73,7 +80,7 @@ Result<void> RequestBody::parse_payload_hash() {
   const std::string_view hash = authentication.payload_hash;
   if (hash == kUnsignedPayload) return {};
   if (hash.size() == kEmptyPayloadHash.size()) {
-    payload_hash_.emplace();
+    payload_hash_.emplace(/*needs_md5=*/false, pb::CHECKSUM_SHA256);
   } else if (hash == "STREAMING-UNSIGNED-PAYLOAD-TRAILER") {
     decoder_ = std::make_unique<AwsChunkedDecoder>();
   } else if (hash == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD" || hash == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER") {
@@ -212,21 +219,22 @@ ReadyOrTask<Result<BufferChain>> RequestBody::take_bytes(size_t length) {
     return make_error(S3Error::kIncompleteBody, "the body is shorter than its declared {} bytes", size_);
   }
   BufferChain bytes = pending_.take_prefix(length);
-  for (const Buffer& buffer : bytes) {
-    if (payload_hash_) payload_hash_->add_bytes(buffer.view());
-  }
-  if (auto md5_task = hasher_.add_bytes(bytes, request_.context.md5_batcher))
-    return return_after(*std::move(md5_task), std::move(bytes));
-  return bytes;
+  HashWorkers& workers = request_.context.hash_workers;
+  std::optional<Task<>> payload_hashing = payload_hash_ ? payload_hash_->add_bytes(bytes, workers) : std::nullopt;
+  std::optional<Task<>> hashing = hasher_.add_bytes(bytes, workers);
+  if (!payload_hashing && !hashing) return bytes;
+  return return_after_hashing(std::move(payload_hashing), std::move(hashing), std::move(bytes));
 }
 
 ReadyOrTask<Result<BodyDigests>> RequestBody::finish_body() {
-  if (!has_ended_) return wait_and_verify_body();
+  if (!has_ended_ || hasher_.is_busy() || (payload_hash_ && payload_hash_->is_busy())) return wait_and_verify_body();
   return verify_body();
 }
 
 Task<Result<BodyDigests>> RequestBody::wait_and_verify_body() {
   ZS_CO_TRY(co_await receive_bytes(1));
+  co_await hasher_.wait_until_idle();
+  if (payload_hash_) co_await payload_hash_->wait_until_idle();
   co_return verify_body();
 }
 
@@ -235,8 +243,8 @@ Result<BodyDigests> RequestBody::verify_body() {
     return make_error(S3Error::kIncompleteBody, "the body is longer than its declared {} bytes", size_);
   }
   if (decoder_) ZS_TRY(decoder_->finish_input());
-  if (payload_hash_ &&
-      !equals_ignoring_case(encode_hex(payload_hash_->finish_digest().view()), request_.authentication.payload_hash)) {
+  if (payload_hash_ && !equals_ignoring_case(encode_hex(payload_hash_->finish_digests().checksum.value.view()),
+                                             request_.authentication.payload_hash)) {
     return make_error(S3Error::kXAmzContentSHA256Mismatch, "x-amz-content-sha256 does not match the body");
   }
   if (digests_.checksum.get_algorithm() != pb::CHECKSUM_NONE && digests_.checksum.value.empty()) {

@@ -66,7 +66,7 @@ class RequestBody final : public BodySource {
   std::unique_ptr<AwsChunkedDecoder> decoder_;
   BufferChain undecoded_;
   uint64_t max_framing_size_ = kChunkFramingBytesPerStep;  // Until the next step.
-  std::optional<Sha256> payload_hash_;
+  std::optional<BodyHasher> payload_hash_;
   BodyHasher hasher_;
   BodyDigests digests_;  // Those that the client sent, until finish_body().
 };

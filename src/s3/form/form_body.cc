@@ -43,7 +43,7 @@ ReadyOrTask<Result<BufferChain>> FormBody::read_bytes(size_t length) {
   BufferChain bytes = Buffer::copy_from(std::string_view(pending_).substr(0, length));
   pending_.erase(0, length);
   offset_ += length;
-  if (auto md5_task = hasher_.add_bytes(bytes, request_.context.md5_batcher)) co_await *md5_task;
+  if (auto hashing = hasher_.add_bytes(bytes, request_.context.hash_workers)) co_await *hashing;
   ZS_CO_TRY(co_await read_ahead());
   co_return bytes;
 }
@@ -56,6 +56,7 @@ ReadyOrTask<Result<BodyDigests>> FormBody::finish_body() {
   for (bool has_more = true; has_more; pending_.clear()) {  // See HttpExchange::is_abandoned().
     ZS_CO_ASSIGN(has_more, co_await receive_text(request_, pending_));
   }
+  co_await hasher_.wait_until_idle();
   BodyDigests computed = hasher_.finish_digests();
   ZS_CO_TRY(compare_digests(sent_digests_, computed));
   co_return computed;

@@ -1,3 +1,4 @@
+#include "protocol/range_methods.h"
 #include "runtime/task_scope.h"
 #include "s3/body/checksum.h"
 #include "s3/handlers/conditions.h"
@@ -12,41 +13,59 @@
 namespace zonestore::s3_handlers {
 namespace {
 
-// Streams a byte range of an object as the body of a write.
+// A byte range of an object as the body of a write. It computes only the digests that the source does not have: every
+// chunk's CRC is verified when it is copied, and MD5 would take most of a copy's time.
 class CopyBody final : public BodySource {
  public:
-  CopyBody(ObjectReader& reader, pb::ChecksumAlgorithm algorithm)
-      : reader_(reader), hasher_(/*needs_md5=*/!has_source_md5(), algorithm) {}
+  CopyBody(HashWorkers& workers, ObjectReader& reader, pb::ChecksumAlgorithm algorithm)
+      : workers_(workers),
+        reader_(reader),
+        algorithm_(algorithm),
+        hasher_(/*needs_md5=*/!has_source_md5(), has_source_checksum() ? pb::CHECKSUM_NONE : algorithm) {}
 
   uint64_t get_size() const override { return reader_.get_end_offset() - reader_.get_start_offset(); }
+  ObjectReader* get_stored_source() const override { return &reader_; }
 
   ReadyOrTask<Result<BufferChain>> read_bytes(size_t length) override {
-    while (pending_.size() < length) {
-      ZS_CO_ASSIGN(BufferChain bytes, co_await reader_.read_next());
-      if (bytes.empty()) co_return make_error(ErrorCode::kInternal, "the copy source ended before size={}", get_size());
-      for (const Buffer& buffer : bytes) hasher_.add_bytes(buffer.view());
-      pending_.append(std::move(bytes));
-    }
-    co_return pending_.take_prefix(length);
+    ZS_CO_TRY(co_await reader_.read_at_least(length, pending_));
+    BufferChain bytes = pending_.take_prefix(length);
+    if (auto hashing = hasher_.add_bytes(bytes, workers_)) co_await *hashing;
+    co_return bytes;
+  }
+
+  Task<Result<void>> skip_bytes() override {
+    if (has_source_md5() && has_source_checksum()) co_return {};
+    for (uint64_t offset = 0; offset < get_size(); offset += kMaxRequestPayloadSize)
+      ZS_CO_TRY(co_await read_bytes(std::min(get_size() - offset, kMaxRequestPayloadSize)));
+    co_return {};
   }
 
   ReadyOrTask<Result<BodyDigests>> finish_body() override {
+    co_await hasher_.wait_until_idle();
     digests_ = hasher_.finish_digests();
     if (has_source_md5()) digests_.md5 = Md5Digest(reader_.get_object().md5());
+    if (algorithm_ != pb::CHECKSUM_NONE && has_source_checksum()) digests_.checksum = reader_.get_object().checksum();
     co_return digests_;
   }
 
   const BodyDigests& get_digests() const { return digests_; }
 
  private:
-  // MD5 would take most of a copy's time, and the reader verifies every chunk's CRC.
+  bool is_whole_source() const { return get_size() == reader_.get_object().size(); }
+
   bool has_source_md5() const {
-    const pb::ObjectInfo& source = reader_.get_object();
-    return !source.is_appended() && source.part_count() == 0 && reader_.get_start_offset() == 0 &&
-           reader_.get_end_offset() == source.size();
+    return is_whole_source() && !reader_.get_object().is_appended() && reader_.get_object().part_count() == 0;
   }
 
+  bool has_source_checksum() const {
+    const pb::Checksum& checksum = reader_.get_object().checksum();
+    return algorithm_ == pb::CHECKSUM_NONE || (is_whole_source() && checksum.algorithm() == algorithm_ &&
+                                               !checksum.is_composite() && !checksum.value().empty());
+  }
+
+  HashWorkers& workers_;
   ObjectReader& reader_;
+  const pb::ChecksumAlgorithm algorithm_;
   BodyHasher hasher_;
   BufferChain pending_;
   BodyDigests digests_;
@@ -165,7 +184,8 @@ Task<Result<void>> copy_object(S3Request& request) {
                parse_checksum_algorithm(request.find_header("x-amz-checksum-algorithm").value_or("")));
   ZS_CO_ASSIGN(const auto reader, co_await open_copy_source(request, source_name, {}));
   ZS_CO_ASSIGN(WriteRequest write, make_copy_operation(request, source_name, reader->get_object()));
-  CopyBody body(*reader, algorithm == pb::CHECKSUM_NONE ? reader->get_object().checksum().algorithm() : algorithm);
+  CopyBody body(request.context.hash_workers, *reader,
+                algorithm == pb::CHECKSUM_NONE ? reader->get_object().checksum().algorithm() : algorithm);
   XmlWriter xml("CopyObjectResult");
   ZS_CO_ASSIGN(const auto& response, co_await write_copy(request, write, body, xml));
   const pb::ObjectInfo object = response.object.to_message(write.attributes);
@@ -189,7 +209,7 @@ Task<Result<void>> upload_part_copy(S3Request& request) {
   if (source_name == request.name) mark_self_copy(reader->get_object(), write);
   write.includes_source_end = reader->get_end_offset() == reader->get_object().size();
   write.is_moved = is_part_of_move(request);
-  CopyBody body(*reader, upload.checksum().algorithm());
+  CopyBody body(request.context.hash_workers, *reader, upload.checksum().algorithm());
   XmlWriter xml("CopyPartResult");
   ZS_CO_TRY(co_await write_copy(request, write, body, xml));
   xml.add_time("LastModified", request.context.runtime.get_unix_time_ms());

@@ -24,6 +24,9 @@ struct CallOptions {
   bool retains_version = false;  // A GET calls ObjectReader::retain_version().
   uint64_t credential_hash = 0;
   std::optional<LateDelivery> late_delivery{};
+  // The body of a PUT is copied from this object, which has the same bytes from `copy_source_offset` on.
+  std::optional<ObjectName> copy_source{};
+  uint64_t copy_source_offset = 0;
 };
 
 struct Response {

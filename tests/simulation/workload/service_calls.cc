@@ -19,14 +19,17 @@ std::string make_part_digest(const Buffer& part) { return make_digest(compute_cr
 
 class MemoryBody : public BodySource {
  public:
-  MemoryBody(Runtime& runtime, BufferChain bytes, std::string digest, const CallOptions& options = {})
+  MemoryBody(Runtime& runtime, BufferChain bytes, std::string digest, const CallOptions& options = {},
+             ObjectReader* source = nullptr)
       : runtime_(runtime),
         size_(bytes.size()),
         bytes_(std::move(bytes)),
         digest_(std::move(digest)),
-        options_(options) {}
+        options_(options),
+        source_(source) {}
 
   uint64_t get_size() const override { return size_; }
+  ObjectReader* get_stored_source() const override { return source_; }
 
   ReadyOrTask<Result<BufferChain>> read_bytes(size_t length) override {
     if (options_.transfer_delay > 0s) co_await runtime_.sleep_for(options_.transfer_delay);
@@ -44,6 +47,7 @@ class MemoryBody : public BodySource {
   BufferChain bytes_;
   std::string digest_;
   CallOptions options_;
+  ObjectReader* source_;
 };
 
 void set_pair(pb::NameValue& pair, const char* name, std::string value = "true") {
@@ -89,7 +93,15 @@ Task<Result<Response>> serve_write(GatewayThread thread, ObjectName name, Reques
   write.attributes = encode_attributes(request);
   write.is_final = request.is_final;
   write.forbids_recreation = request.forbids_recreation;
-  MemoryBody body(thread.runtime, request.body, is_append ? "" : make_digest(request.writer_id), options);
+  std::unique_ptr<ObjectReader> source;
+  if (options.copy_source) {
+    const ByteRange range{options.copy_source_offset, options.copy_source_offset + request.body.size()};
+    auto opened = co_await thread.service.open_object(*options.copy_source, range);
+    // The outcome that the model expects describes only the destination.
+    if (!opened) co_return make_error(ErrorCode::kUnavailable, "cannot open the source: {}", opened.error().message);
+    source = *std::move(opened);
+  }
+  MemoryBody body(thread.runtime, request.body, is_append ? "" : make_digest(request.writer_id), options, source.get());
   ZS_CO_ASSIGN(const WriteResponse response, co_await thread.service.write_object(name, write, body));
   if (options.has_bad_digest) co_return make_error(ErrorCode::kInternal, "a body with a bad digest was accepted");
   co_return observe_write(request, response.object);

@@ -7,6 +7,7 @@ namespace {
 
 // A shorter append could equal stored bytes by chance, and so be a retry that stores no chunk of its own.
 constexpr uint64_t kMinBodySize = 8;
+constexpr uint64_t kMinCopiedBodySize = uint64_t{2} << 20;  // Targets copy none that is shorter.
 constexpr int kMaxAttemptCount = 4;
 // The cost of the linearizability check is exponential in the concurrent writes to a key.
 constexpr uint64_t kMaxWritesPerKey = 3;
@@ -88,7 +89,7 @@ Task<> Workload::run_action(Action action, ObjectName name) {
     case Action::kAppend:
       return append_with_retries(std::move(name));
     case Action::kPut:
-      return send_request(name, draw_request(RequestKind::kPut, name));
+      return put_or_copy(name, draw_request(RequestKind::kPut, name));
     case Action::kGet:
       return read_object(std::move(name));
     case Action::kHead:
@@ -117,6 +118,18 @@ Task<> Workload::send_request(ObjectName name, Request request) {
                              .hides_delay = random_.draw_boolean()};
   }
   store_observation(name, co_await client_.execute_request(name, std::move(request), options));
+}
+
+Task<> Workload::put_or_copy(ObjectName name, Request request) {
+  if (request.body.size() < kMinCopiedBodySize) co_return co_await send_request(std::move(name), std::move(request));
+  const uint64_t id = client_.allocate_id();
+  const ObjectName source{kMainBucket, fmt::format("v{}/source{}", id % 10, id)};
+  const Response stored =
+      co_await client_.execute_request(source, {.kind = RequestKind::kPut, .writer_id = id, .body = request.body});
+  CallOptions options = draw_call_options();
+  if (stored.outcome == Outcome::kSucceeded) options.copy_source = source;
+  store_observation(name, co_await client_.execute_request(name, std::move(request), options));
+  co_await client_.execute_request(source, {.kind = RequestKind::kDelete});
 }
 
 Task<> Workload::append_with_retries(ObjectName name) {

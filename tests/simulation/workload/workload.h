@@ -49,6 +49,7 @@ class Workload {
   Task<> run_client(TimePoint deadline);
   Task<> run_action(Action action, ObjectName name);
   Task<> send_request(ObjectName name, Request request);
+  Task<> put_or_copy(ObjectName name, Request request);
   Task<> append_with_retries(ObjectName name);
   Task<> read_object(ObjectName name);
   Task<> list_pages(ObjectName name);
