@@ -245,6 +245,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Nodes trusted an etcd member that had formed a cluster of its own](separate-etcd-member-is-trusted.md)
 - [Shared segments were never drained onto larger blocks](shared-segments-onto-larger-blocks.md)
 - [Shared segments were never repaired or drained onto smaller zones](shared-segments-onto-smaller-zones.md)
+- [After a split, GC used up its last zones, and writes got a lasting 507](shared-victims-stop-gc.md)
 - [A download that a shutdown aborted was missing from the access log](shutdown-omits-download-from-access-log.md)
 - [A shutdown omitted the keys of DeleteObjects from the access log](shutdown-omits-keys-from-access-log.md)
 - [A steadily arriving body expired as idle](slow-body-expires.md)

@@ -17,7 +17,7 @@ Task<Result<void>> Evacuator::evacuate_victims(const VictimGroup& group) {
   std::ranges::copy_if(group.victims, std::back_inserter(shared), [&](const pb::Segment& victim) {
     return !group.is_conversion && context_.range.is_primary(victim) && context_.is_shared(victim);
   });
-  if (!shared.empty()) peer_scope.spawn(shared_.poll_peers(std::move(shared), /*evacuate=*/true));
+  if (!shared.empty()) peer_scope.spawn(shared_.evacuate_at_peers(std::move(shared)));
   Result<void> outcome;
   if (leader.kind() == pb::SEGMENT_KIND_CHECKPOINT) {
     ZS_PROBE("gc.checkpoint_segment_evicted");
@@ -47,8 +47,9 @@ Task<Result<void>> Evacuator::evacuate_chunks(const VictimGroup& group) {
   const std::optional<CodingPolicy> policy = key.deferred_target_id ? std::nullopt : table_.get_output_policy(leader);
   // Replicas of a group that was planned for a code could take more zones than it frees.
   if (group.key.is_coded && !policy) co_return make_error(ErrorCode::kNoSpace, "no coded segment can be placed");
+  const bool frees_victim = frees_first_victim(group);
   TaskScope allocation;
-  if (!policy) allocation.spawn(writer.allocate_outputs(output_count));
+  if (!policy) allocation.spawn(writer.allocate_outputs(output_count, frees_victim));
   std::vector<Task<Result<SurvivorList>>> searches;
   searches.reserve(group.victims.size());
   for (const pb::Segment& victim : group.victims) searches.push_back(list_survivors(context_, victim));
@@ -75,7 +76,7 @@ Task<Result<void>> Evacuator::evacuate_chunks(const VictimGroup& group) {
   if (const auto fitted = policy ? fit_coding_policy(context_, *policy, victims) : std::nullopt) {
     ZS_CO_TRY(co_await write_coded_segment(*fitted, std::move(victims)));
   } else if (!group.is_conversion) {
-    if (policy) co_await writer.allocate_outputs(output_count);
+    if (policy) co_await writer.allocate_outputs(output_count, frees_victim);
     for (auto& [victim, survivors] : victims) writer.add_victim(std::move(victim), std::move(survivors));
     ZS_CO_TRY(co_await writer.copy_survivors());
   }
@@ -83,6 +84,13 @@ Task<Result<void>> Evacuator::evacuate_chunks(const VictimGroup& group) {
   if (!group.is_conversion) context_.space.record_evacuation(context_.runtime.get_time() - start_time);
   for (const auto& list : lists) ZS_CO_TRY(list);
   co_return {};
+}
+
+// A borrowed output is committed only if it empties the first victim in which this range has records.
+bool Evacuator::frees_first_victim(const VictimGroup& group) const {
+  const auto first = std::ranges::find_if(
+      group.victims, [&](const pb::Segment& victim) { return table_.get_live_fraction(victim) > 0; });
+  return first != group.victims.end() && !table_.get_quota().has_other_references(*first);
 }
 
 Task<Result<void>> Evacuator::write_coded_segment(CodingPolicy policy, std::vector<ListedVictim> victims) {
@@ -107,7 +115,7 @@ Task<Result<void>> Evacuator::remove_backing_extents(pb::Segment segment, Segmen
     SurvivorWriter writer(context_, releaser_, {.target_ids = get_target_triple(segment)}, table_.get_layouts());
     const RecordLocation last_location = list.survivors.back().chunk.location;
     writer.add_victim(segment, std::move(list.survivors));
-    co_await writer.allocate_outputs(1);
+    co_await writer.allocate_outputs(1, /*frees_victim=*/true);
     ZS_CO_TRY(co_await writer.copy_survivors());
     if (context_.range.get_index().is_chunk_live(last_location))
       co_return make_error(ErrorCode::kTooLarge, "the survivors do not fit in one segment");

@@ -33,6 +33,7 @@ class Evacuator {
 
  private:
   Task<Result<void>> evacuate_chunks(const VictimGroup& group);
+  bool frees_first_victim(const VictimGroup& group) const;
   Task<Result<void>> write_coded_segment(CodingPolicy policy, std::vector<ListedVictim> victims);
 
   const MaintenanceContext& context_;

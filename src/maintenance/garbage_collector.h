@@ -45,7 +45,7 @@ class GarbageCollector {
   const MaintenanceContext& context_;
   SegmentReleaser& releaser_;
   Condition& evacuation_ended_;
-  VictimTable table_{context_};
+  VictimTable table_;
   TripleCounts triples_{context_};
   VictimScanner scanner_;
   GroupBuilder builder_{context_, table_, triples_};

@@ -43,8 +43,7 @@ std::pair<CandidateMap::iterator, GroupPlan> GroupBuilder::find_best_group(
   std::pair<bool, double> best_rank;
   for (auto entry = candidates_.victims.begin(); entry != candidates_.victims.end(); ++entry) {
     const OutputKey& key = entry->first.first;
-    std::vector<Victim>& victims = entry->second;
-    while (!victims.empty() && !table_.is_available(victims.front().segment_id)) victims.erase(victims.begin());
+    const std::vector<Victim> victims = list_admitted_victims(*entry);
     // With one evacuation per key, a slow target cannot occupy all slots.
     if (victims.empty() || (!key.is_coded && running_keys.contains(key))) continue;
     const TargetIds target_ids = RedundancyScheme(*context_.find_segment(victims.front().segment_id)).list_target_ids();
@@ -67,15 +66,33 @@ std::pair<CandidateMap::iterator, GroupPlan> GroupBuilder::find_best_group(
   return best;
 }
 
+// Returns the best victims of `entry` that could start now, at most as many as a group holds.
+std::vector<Victim> GroupBuilder::list_admitted_victims(const CandidateMap::value_type& entry) const {
+  double new_count = count_new_shared_victims(entry.first.first);
+  std::vector<Victim> victims;
+  for (const Victim& victim : entry.second) {
+    if (victims.size() == context_.config.max_group_size) break;
+    if (!table_.is_available(victim.segment_id)) continue;
+    if (!table_.get_quota().is_new_victim(*context_.find_segment(victim.segment_id)) || --new_count >= 0)
+      victims.push_back(victim);
+  }
+  return victims;
+}
+
+// The outputs of a coded group are on any targets.
+double GroupBuilder::count_new_shared_victims(const OutputKey& key) const {
+  return table_.get_quota().count_new_victims(key.is_coded ? 0 : count_spare_zones(context_.space, key));
+}
+
 // Removes the planned victims from `entry`. The result may be empty.
 VictimGroup GroupBuilder::take_group(CandidateMap::iterator entry, const GroupPlan& plan) {
   VictimGroup group{.key = entry->first.first, .output_count = plan.output_count};
-  std::vector<Victim>& victims = entry->second;
+  const std::vector<Victim> victims = list_admitted_victims(*entry);
   for (const Victim& victim : std::span(victims).first(plan.victim_count)) {
-    if (table_.is_available(victim.segment_id)) add_victim(group, *context_.find_segment(victim.segment_id));
+    add_victim(group, *context_.find_segment(victim.segment_id));
+    entry->second.erase(std::ranges::find(entry->second, victim.segment_id, &Victim::segment_id));
   }
-  victims.erase(victims.begin(), victims.begin() + static_cast<std::ptrdiff_t>(plan.victim_count));
-  if (victims.empty()) candidates_.victims.erase(entry);
+  if (entry->second.empty()) candidates_.victims.erase(entry);
   if (!group.key.is_coded) {
     fill_last_output(group);
   } else if (!group.victims.empty()) {
@@ -105,8 +122,13 @@ VictimGroup GroupBuilder::take_requested_group(std::deque<SegmentId>& requested_
       requested_ids.pop_front();
       return make_rewrite_group(*segment, *rewrite_key);
     }
-    if (!group.victims.empty() &&
-        (key != group.key || !table_.is_groupable(*segment) || !table_.is_groupable(group.victims[0])))
+    // Another triple does not justify another partly filled output.
+    const bool fits_last_output =
+        !key.is_coded && !group.key.is_coded && key.deferred_target_id == group.key.deferred_target_id &&
+        !context_.range.is_primary(*segment) &&
+        group.zone_count + table_.get_live_zone_count(*segment) <= std::max(1.0, std::ceil(group.zone_count));
+    if (!group.victims.empty() && ((key != group.key && !fits_last_output) || !table_.is_groupable(*segment) ||
+                                   !table_.is_groupable(group.victims[0])))
       break;
     // A coded group has one output, and must empty the requested victims.
     if (key.is_coded && !group.victims.empty() &&
@@ -114,7 +136,7 @@ VictimGroup GroupBuilder::take_requested_group(std::deque<SegmentId>& requested_
             static_cast<double>(count_output_zones(group.victims[0]))) {
       break;
     }
-    group.key = key;
+    if (group.victims.empty()) group.key = key;
     add_victim(group, *segment);
   }
   if (group.victims.empty()) return {};
@@ -174,6 +196,7 @@ void GroupBuilder::add_victim(VictimGroup& group, const pb::Segment& segment) {
   const OutputKey key = make_output_key(context_, segment);
   if (group.victims.empty() && key.deferred_target_id != group.key.deferred_target_id) group.key = key;
   if (key.deferred_target_id != group.key.deferred_target_id || !table_.activate_victim(segment.segment_id())) return;
+  table_.get_quota().start_victim(segment);
   group.victims.push_back(segment);
   group.zone_count += table_.get_live_zone_count(segment);
 }
@@ -189,10 +212,12 @@ void GroupBuilder::fill_last_output(VictimGroup& group) {
             group.victims.size() >= group.requested_count + context_.config.max_group_size) {
           return;
         }
+        if (!table_.is_available(victim.segment_id)) continue;
+        const pb::Segment& segment = *context_.find_segment(victim.segment_id);
         // A request's answer must not wait for further ranges.
-        const pb::Segment* segment = context_.find_segment(victim.segment_id);
-        if (table_.is_available(victim.segment_id) && (group.requested_count == 0 || !context_.is_shared(*segment)))
-          add_victim(group, *segment);
+        if (group.requested_count > 0 && context_.is_shared(segment)) continue;
+        if (!table_.get_quota().is_new_victim(segment) || count_new_shared_victims(group.key) >= 1)
+          add_victim(group, segment);
       }
     }
   }

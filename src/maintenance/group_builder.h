@@ -29,6 +29,8 @@ class GroupBuilder {
 
  private:
   std::pair<CandidateMap::iterator, GroupPlan> find_best_group(const std::multiset<OutputKey>& running_keys);
+  std::vector<Victim> list_admitted_victims(const CandidateMap::value_type& entry) const;
+  double count_new_shared_victims(const OutputKey& key) const;
   VictimGroup take_group(CandidateMap::iterator entry, const GroupPlan& plan);
   std::vector<SegmentId> find_conversion();
   size_t count_output_zones(const pb::Segment& leader) const;

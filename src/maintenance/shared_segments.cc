@@ -5,7 +5,6 @@
 namespace zonestore {
 namespace {
 
-// An answer needs no I/O. While a poll waits for a silent owner, it holds an evacuation slot or delays all other polls.
 constexpr Duration kUrgentPollInterval = 200ms;
 constexpr Duration kPollIntervalPerSegment = 1ms;
 constexpr size_t kMaxPollSegmentCount = 256;
@@ -24,14 +23,34 @@ Task<> SharedSegments::run() {
       if (batches.empty() || batches.back().size() == kMaxPollSegmentCount) batches.emplace_back();
       batches.back().push_back(segment);
     });
-    for (auto& batch : batches) co_await poll_peers(std::move(batch), /*evacuate=*/false);
+    for (auto& batch : batches) co_await poll_peers(std::move(batch));
     const bool is_urgent = !batches.empty() && context_.space.get_headroom().needs_collection;
     const Duration interval = is_urgent ? kUrgentPollInterval : context_.config.scan_interval;
     co_await context_.runtime.sleep_for(context_.scale_interval(interval, kPollIntervalPerSegment));
   }
 }
 
-Task<> SharedSegments::poll_peers(std::vector<pb::Segment> segments, bool evacuate) {
+Task<> SharedSegments::evacuate_at_peers(std::vector<pb::Segment> segments) {
+  const auto request_evacuation = [&](std::string key) -> Task<> {
+    std::vector<Poll> polls;
+    for (const pb::Segment& segment : segments) {
+      if (is_before_end(key, segment.interval().end())) polls.push_back({segment, {}});
+    }
+    std::ignore = co_await poll_range(std::move(key), &polls, /*evacuate=*/true);
+  };
+  TaskScope scope;
+  for (std::string key = context_.range.get_root().interval().end(); !key.empty();) {
+    const auto is_shared = [&](const pb::Segment& segment) { return is_before_end(key, segment.interval().end()); };
+    const RangeRoute* route = context_.view.find_route(key);
+    if (route == nullptr || !contains_key(route->interval, key) || std::ranges::none_of(segments, is_shared)) break;
+    scope.spawn(request_evacuation(std::exchange(key, route->interval.end())));
+  }
+  co_await scope.join_tasks();
+  co_await poll_peers(std::move(segments));
+}
+
+// Asks each range in the segments' key intervals, and records the answers that cover a whole interval.
+Task<> SharedSegments::poll_peers(std::vector<pb::Segment> segments) {
   std::vector<Poll> polls;
   for (pb::Segment& segment : segments) {
     const uint32_t version = segment.replica_version();
@@ -39,7 +58,7 @@ Task<> SharedSegments::poll_peers(std::vector<pb::Segment> segments, bool evacua
   }
   bool is_covered = true;
   for (std::string key = context_.range.get_root().interval().end(); !polls.empty();) {
-    if (Result<std::string> end_key = co_await poll_range(key, &polls, evacuate)) {
+    if (Result<std::string> end_key = co_await poll_range(key, &polls, /*evacuate=*/false)) {
       key = *std::move(end_key);
     } else {
       // The ranges after the failed one must still learn the current replicas.
@@ -82,6 +101,7 @@ Task<Result<std::string>> SharedSegments::poll_range(std::string key, std::vecto
   auto poll = polls->begin();
   for (const auto& usage : reply.message.usages()) {
     PeerUsage& total = (poll++)->total;
+    ++total.range_count;
     total.usage.record_count += usage.record_count();
     total.usage.payload_bytes += usage.payload_bytes();
     total.is_referenced |= usage.is_referenced();

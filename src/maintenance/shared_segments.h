@@ -9,6 +9,7 @@
 
 namespace zonestore {
 
+// An answer needs no I/O. While a poll waits for a silent owner, it holds an evacuation slot or delays all other polls.
 inline constexpr Duration kPollTimeout = 400ms;
 
 inline constexpr RpcMethod<pb::PollSegmentsRequest, pb::PollSegmentsResponse> kPollSegments{250, RpcLane::kBulk};
@@ -16,6 +17,7 @@ inline constexpr RpcMethod<pb::PollSegmentsRequest, pb::PollSegmentsResponse> kP
 // What the other ranges in a shared segment's key interval have answered.
 struct PeerUsage {
   SegmentUsage usage;
+  uint32_t range_count = 0;  // Those that have answered.
   bool is_referenced = false;
   bool has_read_lease = false;
   // Set if no range that refers to the segment lists replicas of a lower version.
@@ -33,8 +35,8 @@ class SharedSegments {
 
   // Polls periodically for every shared segment whose primary this range is. Never ends.
   Task<> run();
-  // Asks each range in the segments' key intervals, and records the answers that cover a whole interval.
-  Task<> poll_peers(std::vector<pb::Segment> segments, bool evacuate);
+  // Has all other ranges move their records out of `segments` concurrently, and then records what remains.
+  Task<> evacuate_at_peers(std::vector<pb::Segment> segments);
   // For a segment whose primary this range is. Returns nothing until answers have covered its interval.
   std::optional<PeerUsage> get_peer_usage(const pb::Segment& segment) const;
 
@@ -47,6 +49,7 @@ class SharedSegments {
     PeerUsage total;
   };
 
+  Task<> poll_peers(std::vector<pb::Segment> segments);
   Task<Result<std::string>> poll_range(std::string key, std::vector<Poll>* polls, bool evacuate);
   Task<> adopt_replicas(std::vector<pb::Segment> segments);
 

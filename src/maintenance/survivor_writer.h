@@ -20,8 +20,9 @@ class SurvivorWriter {
                  std::map<SegmentId, SegmentLayout>& layouts)
       : context_(context), releaser_(releaser), key_(key), layouts_(layouts) {}
 
-  // Allocates up to `output_count` segments of ZONE_CLASS_OVERFLOW. If it gets none, it borrows one.
-  Task<> allocate_outputs(size_t output_count);
+  // Allocates up to `output_count` segments of ZONE_CLASS_OVERFLOW. If it gets none, it borrows one. Unless the copy
+  // `frees_victim`, that is not the last zone that GC can get on a target.
+  Task<> allocate_outputs(size_t output_count, bool frees_victim);
   // Victims are emptied in the order of these calls. Requires: `survivors` is sorted and not empty.
   void add_victim(pb::Segment victim, std::vector<Survivor> survivors);
   // Fills the outputs, commits the moves, and seals or resets each output. Also returns the errors of earlier calls.

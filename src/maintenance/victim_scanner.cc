@@ -44,6 +44,7 @@ Task<Candidates> VictimScanner::find_candidates() {
   co_await context_.scan_segments([&](const pb::Segment& segment) { evaluate_segment(segment, scan); });
 
   triples_.finish_scan();
+  table_.get_quota().finish_scan();
   garbage_bytes_ = scan.chunk_garbage.bytes + scan.index_garbage.bytes;
   double reclaimable_bytes = scan.chunk_garbage.get_reclaimable_bytes();
   // A checkpoint that borrows a zone cancels GC's relocations of index blocks.
@@ -103,6 +104,7 @@ void VictimScanner::evaluate_segment(const pb::Segment& segment, ScanResult& sca
   garbage.bytes += (1 - utilization) * static_cast<double>(capacity_bytes * scheme.get_replica_count());
   garbage.segment_count +=
       (1 - utilization) * (static_cast<double>(scheme.get_replica_count()) / scheme.get_full_copy_count());
+  table_.get_quota().add_scanned_segment(segment);
   if (!table_.is_available(segment_id)) return;
   // An eviction writes two manifests, which may leave another sparse checkpoint segment.
   if (segment.kind() == pb::SEGMENT_KIND_CHECKPOINT && table_.is_relocation_delayed()) return;

@@ -8,6 +8,7 @@
 #include "format/redundancy_scheme.h"
 #include "maintenance/maintenance_context.h"
 #include "maintenance/shared_segments.h"
+#include "maintenance/shared_victim_quota.h"
 #include "maintenance/survivor_list.h"
 #include "maintenance/victim_score.h"
 
@@ -18,7 +19,8 @@ inline constexpr double kMaxUtilization = 0.97;
 // What the GC of one range knows about its segments: what collecting each would cost, and which may be victims now.
 class VictimTable {
  public:
-  explicit VictimTable(const MaintenanceContext& context) : context_(context) {}
+  VictimTable(const MaintenanceContext& context, const SharedSegments& shared)
+      : context_(context), quota_(context, shared) {}
 
   // Forgets the released segments and the delays that have ended.
   void start_scan();
@@ -49,6 +51,8 @@ class VictimTable {
   void mark_oversized(SegmentId segment_id) { oversized_ids_.insert(segment_id); }
   bool is_oversized(SegmentId segment_id) const { return oversized_ids_.contains(segment_id); }
 
+  SharedVictimQuota& get_quota() { return quota_; }
+
   // Scans skip checkpoint segments during this delay.
   void delay_relocation();
   bool is_relocation_delayed() const { return context_.runtime.get_time() < next_relocation_time_; }
@@ -69,6 +73,7 @@ class VictimTable {
   static constexpr Duration kRetryDelay = 500ms;
 
   const MaintenanceContext& context_;
+  SharedVictimQuota quota_;
   std::map<SegmentId, SegmentLayout> layouts_;
   std::set<SegmentId> active_ids_;
   std::set<SegmentId> isolated_ids_;
