@@ -48,6 +48,9 @@ BalancePlanner::BalancePlanner(const ClusterState& state, const ClusterSummary& 
   const size_t size_range_count = 2 * summary.index_bytes / std::max<uint64_t>(config_.split_index_bytes, 1);
   load_range_limit_ =
       std::min(capacity_range_limit_, (config_.max_ranges_per_thread * thread_count) + size_range_count);
+  // With fewer ranges than threads, every owner would exceed the mean of all threads whatever its share is.
+  if (const size_t owner_count = std::max({load_range_limit_, range_count_, size_t{1}}); owner_count < thread_count)
+    model_ = LoadModel(state, /*includes_impaired=*/false, owner_count);
 }
 
 void BalancePlanner::plan_evacuations() {

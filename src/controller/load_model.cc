@@ -60,7 +60,7 @@ ResourceUsage get_range_usage(const RangeEntry& range) {
   return {range.meter.get_load(), static_cast<double>(range.report.index_bytes()), 1};
 }
 
-LoadModel::LoadModel(const ClusterState& state, bool includes_impaired) : state_(&state) {
+LoadModel::LoadModel(const ClusterState& state, bool includes_impaired, size_t max_owner_count) : state_(&state) {
   // Only the best non-empty class is used: unimpaired threads, then those of gateways whose ranges stall, then those of
   // gateways with a failed link, then those of draining gateways, then those that are overdue or cannot reach etcd.
   const std::set<uint32_t> stalling_ids = find_stalling_gateways(state);
@@ -98,11 +98,12 @@ LoadModel::LoadModel(const ClusterState& state, bool includes_impaired) : state_
     }
     accumulate_usage(mean_, get_range_usage(range), 1 / static_cast<double>(threads_.size()));
   }
-  const double mean_range_load = mean_.load;
+  const auto owner_count = static_cast<double>(std::min(threads_.size(), max_owner_count));
+  const double mean_range_load = mean_.load *= static_cast<double>(threads_.size()) / owner_count;
   for (const auto& [id, usage] : threads_) {
     const double penalty = state.members.at(id).load_penalty * mean_range_load;
     add_usage(id, {.load = penalty});
-    mean_.load += penalty / static_cast<double>(threads_.size());
+    mean_.load += penalty / owner_count;
   }
 }
 
@@ -122,30 +123,42 @@ void LoadModel::add_usage(MemberId thread, const ResourceUsage& usage, double fa
   ResourceUsage* total = find_value(threads_, thread);
   if (total == nullptr) return;
   accumulate_usage(*total, usage, factor);
-  accumulate_usage(gateways_.at(thread.node_id).total, usage, factor);
+  Gateway& gateway = gateways_.at(thread.node_id);
+  accumulate_usage(gateway.total, usage, factor);
+  gateway.candidate.reset();
+}
+
+const LoadModel::Candidate& LoadModel::find_candidate(uint32_t node_id, const Gateway& gateway,
+                                                      size_t max_ranges_per_thread) const {
+  if (gateway.candidate && gateway.candidate->max_ranges_per_thread == max_ranges_per_thread) return *gateway.candidate;
+  Candidate best{.max_ranges_per_thread = max_ranges_per_thread};
+  const double gateway_cost = compute_cost(get_gateway_mean(node_id), mean_);
+  for (auto thread = threads_.lower_bound({node_id, 0}); thread != threads_.end() && thread->first.node_id == node_id;
+       ++thread) {
+    const double cost = compute_cost(thread->second, mean_) + gateway_cost;
+    if (thread->second.range_count < static_cast<double>(max_ranges_per_thread) && (!best.thread || cost < best.cost))
+      best = {max_ranges_per_thread, thread->first, cost};
+  }
+  return gateway.candidate.emplace(best);
 }
 
 std::optional<MemberId> LoadModel::choose_owner(const RangeEntry& range, Limits limits) const {
   const MemberId owner = range.get_owner_id();
   const bool has_owner_process = state_->find_owner(range) != nullptr;
   const bool is_counted = has_owner_process && threads_.contains(owner);
+  const double index_bytes = get_range_usage(range).index_bytes;
   std::optional<MemberId> best;
   std::tuple<double, bool, double> best_rank;
   for (const auto& [node_id, gateway] : gateways_) {
     const bool has_memory =
-        get_free_memory(node_id) >= get_range_usage(range).index_bytes || (is_counted && node_id == owner.node_id);
+        gateway.assignable_bytes - gateway.total.index_bytes >= index_bytes || (is_counted && node_id == owner.node_id);
     if (!has_memory && !limits.may_exceed_memory_limit) continue;
-    const double gateway_cost = compute_cost(get_gateway_mean(node_id), mean_);
-    for (auto thread = threads_.lower_bound({node_id, 0}); thread != threads_.end() && thread->first.node_id == node_id;
-         ++thread) {
-      if (thread->second.range_count >= static_cast<double>(limits.max_ranges_per_thread)) continue;
-      const std::tuple rank(has_memory ? 0 : 1 + (gateway.total.index_bytes / gateway.assignable_bytes),
-                            has_owner_process && node_id == owner.node_id,
-                            compute_cost(thread->second, mean_) + gateway_cost);
-      if (best && rank >= best_rank) continue;
-      best = thread->first;
-      best_rank = rank;
-    }
+    const Candidate& candidate = find_candidate(node_id, gateway, limits.max_ranges_per_thread);
+    const std::tuple rank(has_memory ? 0 : 1 + (gateway.total.index_bytes / gateway.assignable_bytes),
+                          has_owner_process && node_id == owner.node_id, candidate.cost);
+    if (!candidate.thread || (best && rank >= best_rank)) continue;
+    best = candidate.thread;
+    best_rank = rank;
   }
   return best;
 }

@@ -31,7 +31,8 @@ class LoadModel {
   };
 
   // Threads that cannot reach a target or are draining are used only if there is no other, or with `includes_impaired`.
-  explicit LoadModel(const ClusterState& state, bool includes_impaired = false);
+  // If `max_owner_count` is below the thread count, the mean load is that of this many threads.
+  explicit LoadModel(const ClusterState& state, bool includes_impaired = false, size_t max_owner_count = SIZE_MAX);
 
   const std::map<MemberId, ResourceUsage>& get_threads() const { return threads_; }
   // Includes the ranges that still need an owner.
@@ -46,11 +47,20 @@ class LoadModel {
   std::optional<MemberId> choose_owner(const RangeEntry& range, Limits limits) const;
 
  private:
+  struct Candidate {
+    size_t max_ranges_per_thread = 0;  // The limit for which it was chosen.
+    std::optional<MemberId> thread;
+    double cost = 0;
+  };
   struct Gateway {
+    mutable std::optional<Candidate> candidate;  // Cached until `total` changes.
     ResourceUsage total;
     double thread_count = 0;
     double assignable_bytes = 0;
   };
+
+  // Returns the least used thread of the gateway that may have another range.
+  const Candidate& find_candidate(uint32_t node_id, const Gateway& gateway, size_t max_ranges_per_thread) const;
 
   const ClusterState* state_;
   std::map<MemberId, ResourceUsage> threads_;

@@ -15,8 +15,8 @@ namespace zonestore {
 namespace {
 
 constexpr size_t kMaxBatchSize = 16;
-// Bounds one step of the controller, and its calls to etcd, when every range needs an owner.
-constexpr size_t kMaxPendingAssignmentCount = 128;
+// Each pass visits every range, so the number of passes in which all of them get an owner must not grow with theirs.
+constexpr size_t kMaxPassCount = 16;
 // About ten times the CPU time of a pass.
 constexpr Duration kPassIntervalPerRange = 10us;
 constexpr Duration kOpenTimeout = 400ms;
@@ -178,11 +178,11 @@ void RangeAssigner::run_assignment_pass() {
     }
   }
   has_backlog_ = !failed_ranges.empty();
-  if (!state_.halt_reason.empty() || pending_count > kMaxPendingAssignmentCount / 2) return;
+  const size_t max_count = std::max(kMaxConcurrentAssignmentCount, state_.ranges.size() / kMaxPassCount);
+  if (!state_.halt_reason.empty() || pending_count > max_count / 2) return;
 
-  const std::vector<RangeEntry*> ranges =
-      selection_.select_owners(std::move(failed_ranges), kMaxPendingAssignmentCount - pending_count);
-  has_backlog_ = pending_count + ranges.size() == kMaxPendingAssignmentCount;
+  const std::vector<RangeEntry*> ranges = selection_.select_owners(std::move(failed_ranges), max_count - pending_count);
+  has_backlog_ = pending_count + ranges.size() == max_count;
   std::vector<Assignment> batch;
   for (RangeEntry* range : ranges) {
     record_failure(*range, detect_failure(*range));
@@ -208,6 +208,7 @@ Task<> RangeAssigner::assign_batch(std::vector<Assignment> batch) {
 }
 
 Task<Result<void>> RangeAssigner::commit_assignments(std::vector<Assignment> batch) {
+  const Semaphore::Permit permit = co_await assignment_slots_.acquire(batch.size());
   std::vector<Task<Result<CoordinatorEntry>>> reads;
   reads.reserve(batch.size() + 1);
   for (const Assignment& assignment : batch) {

@@ -57,10 +57,13 @@ class RangeAssigner {
   Task<Result<void>> commit_roots(CoordinatorTransaction transaction, std::vector<pb::RangeRoot> roots);
   Task<> open_range(pb::OpenRangeRequest request);
 
+  static constexpr size_t kMaxConcurrentAssignmentCount = 128;  // Bounds the calls to etcd.
+
   ClusterState& state_;
   Election& election_;
   TaskScope& scope_;
   OwnerSelection selection_{state_};
+  Semaphore assignment_slots_{kMaxConcurrentAssignmentCount};
   bool is_pass_requested_ = false;
   bool is_running_passes_ = false;
   bool has_backlog_ = false;  // Ranges wait only for the end of other assignments.

@@ -87,6 +87,30 @@ TEST_P(BalancerTest, SpreadsNewBucketOverAllThreadsThenStops) {
   EXPECT_LE(read_roots().size(), get_range_limit());
 }
 
+using BalancerWithManyThreadsTest = ControllerFixture;
+
+TEST_F(BalancerWithManyThreadsTest, SettlesIfTheCapacityAllowsFewRanges) {
+  start_cluster(
+      {.gateway_count = 40, .thread_count = 16, .target_count = 12, .drive_count = 1, .zones_per_drive = 180});
+  std::minstd_rand random(runtime_.generate_random());
+  const auto run_load = [&](Duration duration) {
+    for (; duration > 0s; duration -= 2s) {
+      for (int index = 0; index < 200; ++index)
+        workload_.keys[make_key(index)].request_rate = std::uniform_real_distribution(20.0, 80.0)(random);
+      runtime_.run_for(2s);
+    }
+    return get_status().planned_change_count();
+  };
+  const uint64_t initial_count = run_load(30s);
+  const pb::ClusterStatus status = get_status();
+  EXPECT_GE(status.ranges_size(), 6);
+  EXPECT_LE(status.ranges_size(), 12);
+  for (const auto& range : status.ranges()) EXPECT_LT(range.load(), 1.5 * 200 * 50 / status.ranges_size());
+  const uint64_t later_count = run_load(3min) - initial_count;
+  EXPECT_LE(later_count, status.ranges_size());
+  RecordProperty("changed_range_count", std::to_string(later_count));
+}
+
 TEST_P(BalancerTest, FollowsDateFirstKeysWithBoundedRangeCount) {
   for (int day = 10; day < 30; ++day) {
     set_uniform_load(fmt::format("2027-01-{}/", day));
