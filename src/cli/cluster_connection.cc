@@ -20,7 +20,7 @@ TlsOptions make_cluster_tls_options(const Settings& settings, const Settings::No
 }
 
 Result<ClusterConnection> ClusterConnection::create(EventLoop& loop, const Settings& settings,
-                                                    const Settings::Node& node, size_t connection_thread_count) {
+                                                    const Settings::Node& node, ConnectionThreads threads) {
   if (settings.cluster_secret.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cluster_secret is required: set it in the configuration file or in ZONESTORE_CLUSTER_SECRET");
@@ -32,10 +32,10 @@ Result<ClusterConnection> ClusterConnection::create(EventLoop& loop, const Setti
   if (encrypts_rpcs || std::ranges::any_of(settings.etcd_endpoints, is_https)) {
     ZS_ASSIGN(connection.tls_, TlsContext::create(make_cluster_tls_options(settings, node)));
   }
-  const auto etcd_identity = std::make_shared<EtcdIdentity>();
-  ZS_ASSIGN(
-      connection.coordinator_,
-      EtcdCoordinator::create(loop, {.endpoints = settings.etcd_endpoints, .tls = connection.tls_}, etcd_identity));
+  const SharedConnections& shared = threads.shared;
+  ZS_ASSIGN(connection.coordinator_,
+            EtcdCoordinator::create(loop, {.endpoints = settings.etcd_endpoints, .tls = connection.tls_},
+                                    shared.etcd_identity, shared.etcd_polls));
   const bool is_node = !node.listen.empty();  // Only nodes block SIGPIPE.
   ZS_ASSIGN(connection.transport_,
             TcpTransport::create(
@@ -45,9 +45,11 @@ Result<ClusterConnection> ClusterConnection::create(EventLoop& loop, const Setti
                        .previous_cluster_secret = settings.previous_cluster_secret,
                        .rehearsal = settings.rehearsal,
                        .tls = encrypts_rpcs ? connection.tls_ : nullptr,
-                       .etcd_identity = etcd_identity,
+                       .etcd_identity = shared.etcd_identity,
                        .cluster_versions = std::make_shared<VersionInterval>(kMinClusterVersion, kMaxClusterVersion),
-                       .connection_thread_count = connection_thread_count,
+                       .connection_thread_count = threads.connection_thread_count,
+                       .group = shared.transports,
+                       .thread_index = threads.thread_index,
                        .use_zero_copy = is_node}));
   return connection;
 }

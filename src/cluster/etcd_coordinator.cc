@@ -121,9 +121,11 @@ int get_page_limit(const EtcdPageRequest& request) {
 }  // namespace
 
 Result<std::unique_ptr<EtcdCoordinator>> EtcdCoordinator::create(EventLoop& loop, EtcdClientOptions options,
-                                                                 std::shared_ptr<EtcdIdentity> identity) {
+                                                                 std::shared_ptr<EtcdIdentity> identity,
+                                                                 std::shared_ptr<SharedPolls> polls) {
   ZS_ASSIGN(std::unique_ptr<EtcdClient> client, EtcdClient::create(loop, std::move(options)));
-  return std::unique_ptr<EtcdCoordinator>(new EtcdCoordinator(loop, std::move(client), std::move(identity)));
+  return std::unique_ptr<EtcdCoordinator>(
+      new EtcdCoordinator(loop, std::move(client), std::move(identity), std::move(polls)));
 }
 
 Task<Result<CoordinatorEntry>> EtcdCoordinator::read_key(std::string key) {
@@ -132,6 +134,12 @@ Task<Result<CoordinatorEntry>> EtcdCoordinator::read_key(std::string key) {
 }
 
 Task<Result<CoordinatorEntry>> EtcdCoordinator::poll_key(std::string key) {
+  // Every gateway thread polls these two.
+  if (!polls_ || (key != kCatalogRevisionKey && key != kRebuildKey)) return read_unlogged_key(std::move(key));
+  return polls_->poll_key(loop_, key, read_unlogged_key(key));
+}
+
+Task<Result<CoordinatorEntry>> EtcdCoordinator::read_unlogged_key(std::string key) {
   const Json request = {{"key", absl::Base64Escape(key)}};
   ZS_CO_ASSIGN(const EtcdReply reply, co_await call_etcd({"/v3/kv/range", request.dump()}));
   ZS_CO_ASSIGN(auto entries, parse_entries(parse_json(reply.body)));
@@ -239,18 +247,20 @@ void EtcdCoordinator::store_identity(const std::string& member_list_body) {
 // attempt, which limits the load on an etcd without a leader. It ignores a member that has formed a cluster of its own.
 Task<> EtcdCoordinator::refresh_identity() {
   size_t member_index = client_->get_current_member_index();
-  TimePoint poll_time = loop_.get_time() + kMemberListPollInterval;
+  identity_->poll_time = loop_.get_time();
   while (true) {
     co_await loop_.sleep_for(kMinIdentityRefreshInterval);
     if (identity_->needs_refresh.exchange(false)) std::ignore = co_await load_identity();
-    if (loop_.get_time() < poll_time) continue;
+    if (TimePoint poll_time = identity_->poll_time;
+        loop_.get_time() < poll_time + kMemberListPollInterval ||
+        !identity_->poll_time.compare_exchange_strong(poll_time, loop_.get_time()))
+      continue;
     const auto body = co_await client_->call_member(member_index, kMemberListPath, "{}", kMemberListPollTimeout);
     if (body && parse_etcd_cluster_id(*body) == etcd_cluster_id_) {
       store_identity(*body);
     } else {
       member_index = (member_index + 1) % client_->get_endpoints().size();
     }
-    poll_time = loop_.get_time() + kMemberListPollInterval;
   }
 }
 

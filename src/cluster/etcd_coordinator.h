@@ -7,6 +7,7 @@
 #include "cluster/coordinator.h"
 #include "cluster/etcd_bucket_cache.h"
 #include "cluster/etcd_client.h"
+#include "cluster/shared_polls.h"
 #include "rpc/etcd_identity.h"
 #include "runtime/task_scope.h"
 
@@ -36,9 +37,11 @@ struct EtcdPageRequest {
 // Therefore every call but poll_key() starts with a transaction that etcd orders in its Raft log.
 class EtcdCoordinator final : public Coordinator {
  public:
-  // Does not connect. The id of the optional `identity` is known before any call succeeds. Errors: kInvalidArgument.
+  // Does not connect. The id of the optional `identity` is known before any call succeeds. The threads of a process
+  // may share it, and `polls`. Errors: kInvalidArgument.
   static Result<std::unique_ptr<EtcdCoordinator>> create(EventLoop& loop, EtcdClientOptions options,
-                                                         std::shared_ptr<EtcdIdentity> identity = nullptr);
+                                                         std::shared_ptr<EtcdIdentity> identity = nullptr,
+                                                         std::shared_ptr<SharedPolls> polls = nullptr);
 
   Task<Result<CoordinatorEntry>> read_key(std::string key) override;
   Task<Result<std::vector<CoordinatorEntry>>> read_prefix(std::string prefix) override;
@@ -51,9 +54,11 @@ class EtcdCoordinator final : public Coordinator {
  private:
   friend class EtcdBucketCache;
 
-  EtcdCoordinator(EventLoop& loop, std::unique_ptr<EtcdClient> client, std::shared_ptr<EtcdIdentity> identity)
-      : loop_(loop), client_(std::move(client)), identity_(std::move(identity)) {}
+  EtcdCoordinator(EventLoop& loop, std::unique_ptr<EtcdClient> client, std::shared_ptr<EtcdIdentity> identity,
+                  std::shared_ptr<SharedPolls> polls)
+      : loop_(loop), client_(std::move(client)), identity_(std::move(identity)), polls_(std::move(polls)) {}
 
+  Task<Result<CoordinatorEntry>> read_unlogged_key(std::string key);
   Task<Result<EtcdPage>> read_page(std::string start, std::string end);
   // It does not delay etcd's writes.
   Task<Result<EtcdPage>> read_unlogged_page(EtcdPageRequest page_request);
@@ -65,6 +70,7 @@ class EtcdCoordinator final : public Coordinator {
   EventLoop& loop_;
   std::unique_ptr<EtcdClient> client_;
   std::shared_ptr<EtcdIdentity> identity_;
+  std::shared_ptr<SharedPolls> polls_;
   std::string etcd_cluster_id_;  // From the last load_identity().
   EtcdBucketCache bucket_cache_{*this};
   TaskScope scope_;

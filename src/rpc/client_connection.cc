@@ -22,6 +22,7 @@ ClientConnection::ClientConnection(EventLoop& loop, const TcpTransportOptions& o
       calls_(calls),
       address_(std::move(address)),
       lane_(lane),
+      idle_timeout_(lane == RpcLane::kProbe ? Duration() : Duration::max()),
       queue_bytes_(options.max_queued_bytes),
       call_slots_(options.max_concurrent_calls),
       sender_(options) {}
@@ -39,6 +40,7 @@ Result<void> ClientConnection::enqueue_call(RpcCall& call, RpcMessage&& request)
                       options_.max_queued_bytes, options_.max_concurrent_calls);
   }
   call.message_ = std::move(request);
+  last_call_time_ = loop_.get_time();
   unsent_calls_.push_back(call);
   request_write(TimePoint());
   if (scope_.empty()) scope_.spawn(run_sessions());
@@ -47,6 +49,11 @@ Result<void> ClientConnection::enqueue_call(RpcCall& call, RpcMessage&& request)
 
 void ClientConnection::fail_calls(IntrusiveList<RpcCall>& calls, const Error& error) {
   while (!calls.empty()) calls.front().set_reply(std::unexpected(error));
+}
+
+bool ClientConnection::is_idle() const {
+  return unsent_calls_.empty() && sent_calls_.empty() && unsent_receipt_id_ == 0 &&
+         loop_.get_time() - last_call_time_ >= idle_timeout_;
 }
 
 Duration ClientConnection::limit_timeout(Duration timeout) const {
@@ -74,7 +81,7 @@ Task<> ClientConnection::run_sessions() {
     unsent_receipt_id_ = 0;
     const auto result = co_await when_any(read_replies(**stream, decoder), write_requests(**stream), detect_silence());
     const std::string message = fmt::format("lost the connection to address={}: {}", address_, result.error().message);
-    if (lane_ != RpcLane::kProbe) log_info("RPC: {}", message);
+    if (lane_ != RpcLane::kProbe && !is_idle()) log_info("RPC: {}", message);
     fail_calls(sent_calls_, {.code = ErrorCode::kConnectionLost, .message = message});
     if (drain_scope_.empty() && sender_.has_retained_batches())
       drain_scope_.spawn(sender_.drain_stream(loop_, *std::move(stream)));
@@ -121,8 +128,7 @@ Task<Result<void>> ClientConnection::write_requests(Stream& stream) {
   uint64_t last_call_id = 0;
   while (true) {
     while (loop_.get_time() < next_write_time_) co_await write_requested_.wait_until(loop_, next_write_time_);
-    if (lane_ == RpcLane::kProbe && unsent_calls_.empty() && sent_calls_.empty() && unsent_receipt_id_ == 0)
-      co_return make_error(ErrorCode::kConnectionLost, "the connection is idle");
+    if (is_idle()) co_return make_error(ErrorCode::kConnectionLost, "the connection is idle");
     const FrameTiming timing{.send_time = loop_.get_time(), .clock_epoch = clock_epoch_};
     if (unsent_calls_.empty() && unsent_receipt_id_ == 0) batch.add_frame({.type = FrameType::kPing, .timing = timing});
     const bool expects_answer = !unsent_calls_.empty() || unsent_receipt_id_ == 0;

@@ -14,9 +14,12 @@ class ClientConnection {
 
   // Errors: kUnreachable during the backoff after a failed attempt to connect, kOverloaded.
   Result<void> enqueue_call(RpcCall& call, RpcMessage&& request);
+  // From now on the connection is closed when it has had no call for `timeout`. The next call opens it again.
+  void set_idle_timeout(Duration timeout) { idle_timeout_ = timeout; }
 
  private:
   static void fail_calls(IntrusiveList<RpcCall>& calls, const Error& error);
+  bool is_idle() const;
   Duration limit_timeout(Duration timeout) const;
   void request_write(TimePoint time);
   Task<> run_sessions();
@@ -32,6 +35,8 @@ class ClientConnection {
   CallTable& calls_;
   const std::string address_;
   const RpcLane lane_;
+  Duration idle_timeout_;
+  TimePoint last_call_time_;
   Semaphore queue_bytes_;
   Semaphore call_slots_;
   IntrusiveList<RpcCall> unsent_calls_;

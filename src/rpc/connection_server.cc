@@ -6,7 +6,6 @@
 namespace zonestore {
 namespace {
 
-constexpr size_t kMaxConnectionCount = 16384;
 constexpr Duration kRejectionLogInterval = 10s;
 
 // Returns exactly one reply from any thread to a connection, and releases the connection on its own thread.
@@ -39,7 +38,10 @@ ConnectionServer::ConnectionServer(EventLoop& loop, const TcpTransportOptions& o
 }
 
 void ConnectionServer::add_connection(AcceptedSocket socket) {
-  if (connection_count_ >= kMaxConnectionCount) return;
+  if (connection_count_ >= options_.max_connection_count) {
+    log_rejection(loop_, fmt::format("max_connection_count={} are open", options_.max_connection_count));
+    return;
+  }
   ++connection_count_;
   if (threads_.empty()) {
     scope_.spawn(serve_connection(loop_, tls_throttle_, std::move(socket), on_request_));
@@ -59,10 +61,13 @@ Task<> ConnectionServer::serve_connection(EventLoop& loop, CpuThrottle& tls_thro
   const Result<void> result =
       co_await serve_rpc_connection(loop, options_, tls_throttle, std::move(stream), std::move(on_request));
   --connection_count_;
-  if (!result.error().is_outcome_unknown() && loop.get_time() >= next_rejection_log_time_.load()) {
-    next_rejection_log_time_ = loop.get_time() + kRejectionLogInterval;
-    log_warning("RPC: rejected a connection to address={}: {}", options_.listen_address, result.error().message);
-  }
+  if (!result.error().is_outcome_unknown()) log_rejection(loop, result.error().message);
+}
+
+void ConnectionServer::log_rejection(const EventLoop& loop, std::string_view reason) {
+  if (loop.get_time() < next_rejection_log_time_.load()) return;
+  next_rejection_log_time_ = loop.get_time() + kRejectionLogInterval;
+  log_warning("RPC: rejected a connection to address={}: {}", options_.listen_address, reason);
 }
 
 void ConnectionServer::forward_request(EventLoop& loop, Frame request, std::shared_ptr<ReplySink> connection) {

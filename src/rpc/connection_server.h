@@ -24,6 +24,7 @@ class ConnectionServer {
  private:
   Task<> serve_connection(EventLoop& loop, CpuThrottle& tls_throttle, AcceptedSocket socket,
                           RequestCallback on_request);
+  void log_rejection(const EventLoop& loop, std::string_view reason);
   void forward_request(EventLoop& loop, Frame request, std::shared_ptr<ReplySink> connection);
 
   EventLoop& loop_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 
 namespace zonestore {
@@ -15,6 +16,7 @@ struct EtcdIdentity {
   std::atomic<uint64_t> etcd_id = kUnknownId;
   // Set when a peer has another id: the etcd at this node's endpoints may have been replaced.
   std::atomic<bool> needs_refresh = false;
+  std::atomic<std::chrono::steady_clock::time_point> poll_time;  // When a thread last asked etcd.
 };
 
 }  // namespace zonestore

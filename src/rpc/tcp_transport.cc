@@ -4,6 +4,7 @@
 
 #include "rpc/client_connection.h"
 #include "rpc/connection_server.h"
+#include "rpc/connection_sharing.h"
 #include "rpc/in_process_endpoint.h"
 #include "rpc/rpc.h"
 #include "runtime/listener.h"
@@ -21,6 +22,8 @@ class TcpTransportImpl final : public TcpTransport {
         options_(std::move(options)),
         endpoint_(std::make_shared<InProcessEndpoint>(loop, options_.max_queued_bytes)) {
     scope_.spawn(endpoint_->deliver_messages(*calls_, std::bind_front(&TcpTransportImpl::dispatch_request, this)));
+    if (!options_.group) return;
+    sharing_.emplace(loop, options_.group, options_.thread_index, std::bind_front(&TcpTransportImpl::start_call, this));
   }
 
   ~TcpTransportImpl() override {
@@ -52,7 +55,7 @@ class TcpTransportImpl final : public TcpTransport {
   void start_call(RpcCall& call, const std::string& address, const CallOptions& options,
                   RpcMessage&& request) override {
     std::unique_ptr<Peer>& peer = peers_[address];
-    if (!peer) peer = std::make_unique<Peer>(address, listener_ && address == address_, get_slot(address));
+    if (!peer) peer = add_peer(address);
     const uint64_t call_id = calls_->add_call(call, peer->address, options);
     if (Result<void> sent = route_request(*peer, call, call_id, options, std::move(request)); !sent)
       scope_.spawn(fail_call(call_id, std::move(sent).error()));
@@ -63,8 +66,41 @@ class TcpTransportImpl final : public TcpTransport {
     std::string address;
     bool is_this_transport;
     InProcessSlot& slot;
+    size_t keeper_index = 0;
     std::array<std::unique_ptr<ClientConnection>, kLaneCount> connections = {};
+    std::array<CallRateMeter, kLaneCount> call_rates = {};
   };
+
+  bool shares_connections() const { return sharing_ && peers_.size() > options_.max_unshared_peer_count; }
+
+  // The other lanes measure this thread's own delay and links.
+  static bool is_shared_lane(RpcLane lane) { return lane == RpcLane::kAppend || lane == RpcLane::kBulk; }
+
+  std::unique_ptr<Peer> add_peer(const std::string& address) {
+    if (sharing_ && peers_.size() == options_.max_unshared_peer_count + 1) {
+      for (const auto& [other_address, other] : peers_) {
+        if (other) set_idle_timeouts(*other);
+      }
+    }
+    return std::make_unique<Peer>(address, listener_ && address == address_, get_slot(address),
+                                  sharing_ ? options_.group->choose_keeper(address) : 0);
+  }
+
+  // A keeper's connection stays open, because some networks delay the first packets after a long silence.
+  void set_idle_timeouts(Peer& peer) const {
+    for (const RpcLane lane : {RpcLane::kControl, RpcLane::kAppend, RpcLane::kBulk}) {
+      const auto& connection = peer.connections[std::to_underlying(lane)];
+      if (connection && (!is_shared_lane(lane) || peer.keeper_index != options_.thread_index))
+        connection->set_idle_timeout(options_.idle_timeout);
+    }
+  }
+
+  bool uses_keeper(Peer& peer, RpcLane lane) {
+    if (!shares_connections() || !is_shared_lane(lane) || peer.keeper_index == options_.thread_index) return false;
+    CallRateMeter& rate = peer.call_rates[std::to_underlying(lane)];
+    rate.record_call(loop_.get_time());
+    return !rate.is_frequent(loop_.get_time()) && sharing_->accepts_calls(peer.keeper_index);
+  }
 
   InProcessSlot& get_slot(const std::string& address) const {
     return InProcessSlot::get_instance(address, options_.cluster_secret);
@@ -81,9 +117,16 @@ class TcpTransportImpl final : public TcpTransport {
     if (options_.use_in_process_calls) {
       if (const auto endpoint = peer.slot.get_endpoint()) return endpoint->send_request(make_frame(), endpoint_);
     }
+    if (uses_keeper(peer, options.lane)) {
+      sharing_->hand_off_call(peer.keeper_index, {peer.address, options, loop_.get_time(), std::move(request),
+                                                  RpcResponder(endpoint_, call_id)});
+      return {};
+    }
     std::unique_ptr<ClientConnection>& connection = peer.connections[std::to_underlying(options.lane)];
-    if (!connection)
+    if (!connection) {
       connection = std::make_unique<ClientConnection>(loop_, options_, *calls_, peer.address, options.lane);
+      if (shares_connections()) set_idle_timeouts(peer);
+    }
     return connection->enqueue_call(call, std::move(request));
   }
 
@@ -110,6 +153,7 @@ class TcpTransportImpl final : public TcpTransport {
   boost::unordered_flat_map<std::string, std::unique_ptr<Peer>> peers_;
   ConnectionServer server_{loop_, options_, *endpoint_, std::bind_front(&TcpTransportImpl::dispatch_request, this)};
   std::unique_ptr<Listener> listener_;
+  std::optional<ConnectionSharing> sharing_;
   TaskScope scope_;
 };
 

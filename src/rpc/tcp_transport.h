@@ -11,6 +11,8 @@
 
 namespace zonestore {
 
+class TransportGroup;
+
 // The cluster versions with which a transport can work. Two peers must have one in common.
 struct VersionInterval {
   std::atomic<uint8_t> min = 1;  // The handshakes of any thread read it.
@@ -54,6 +56,14 @@ struct TcpTransportOptions {
   size_t connection_thread_count = 0;
   // Whether calls to another transport of this process bypass the sockets.
   bool use_in_process_calls = true;
+  // If set, and once this transport has called more than max_unshared_peer_count addresses, the group shares its
+  // connections on the append and bulk lanes. The others are then closed after idle_timeout without a call.
+  std::shared_ptr<TransportGroup> group;
+  size_t thread_index = 0;
+  size_t max_unshared_peer_count = 64;
+  Duration idle_timeout = 5s;
+  // Accepted connections beyond it are closed.
+  size_t max_connection_count = 16384;
   // Whether large messages are sent without a copy, unless `tls` is set. Requires: SIGPIPE is blocked or ignored.
   bool use_zero_copy = false;
 };

@@ -1,11 +1,16 @@
 #include "rpc/tcp_transport.h"
 
 #include <gmock/gmock.h>
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/endian/arithmetic.hpp>
 #include <csignal>
+#include <semaphore>
+#include <sstream>
 #include <thread>
 
+#include "rpc/connection_sharing.h"
 #include "rpc/handshake.h"
 #include "rpc/rpc.h"
 #include "support/loopback_test.h"
@@ -223,6 +228,77 @@ TEST_F(TransportTest, PassesBuffersBetweenThreadsWithoutCopying) {
   wait_until([&] { return request_count == 1501; });
   stop_server();
   EXPECT_EQ(await_error(send_request("")).code, ErrorCode::kUnreachable);
+}
+
+TEST_F(TransportTest, LogsConnectionBeyondTheLimit) {
+  std::ostringstream log;
+  const auto previous_logger = spdlog::default_logger();
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("test", std::make_shared<spdlog::sinks::ostream_sink_mt>(log)));
+  options.max_connection_count = 0;
+  start_server();
+  EXPECT_EQ(await_error(send_request("")).code, ErrorCode::kUnreachable);
+  spdlog::set_default_logger(previous_logger);
+  EXPECT_THAT(log.str(), testing::HasSubstr("max_connection_count=0 are open"));
+}
+
+// The server accepts one connection, so a call fails if it needs a second one.
+class ConnectionSharingTest : public TransportTest {
+ protected:
+  ConnectionSharingTest() {
+    options.max_connection_count = 1;
+    options.keepalive_interval = options.idle_timeout = 20ms;
+    options.reconnect_backoff = {};
+    start_server();
+    options.group = std::make_shared<TransportGroup>(2);
+    options.max_unshared_peer_count = 0;
+    options.thread_index = 1 - options.group->choose_keeper(address);
+    client = require_value(TcpTransport::create(loop, options));
+    options.thread_index = 1 - options.thread_index;
+  }
+
+  Task<Result<RpcMessage>> send_append(RpcTransport& transport, std::string_view header = "",
+                                       Duration timeout = kTestTimeout) {
+    return transport.send_request(address, {.lane = RpcLane::kAppend, .timeout = timeout},
+                                  {.header = Buffer::copy_from(header), .payload = mebibyte});
+  }
+};
+
+TEST_F(ConnectionSharingTest, RareCallsUseTheKeepersConnectionWhichStaysOpen) {
+  const auto keeper = require_value(TcpTransport::create(loop, options));
+  await_value(send_append(*keeper));
+  EXPECT_EQ(await_value(send_append(*client)).payload.size(), mebibyte.size());
+  EXPECT_THAT(await_error(send_append(*client, "fail")), testing::FieldsAre(ErrorCode::kOffsetGap, "gap", 1ULL << 40));
+  run_for(5 * options.idle_timeout);
+  EXPECT_EQ(await_error(send_request("on the control lane")).code, ErrorCode::kUnreachable);
+}
+
+TEST_F(ConnectionSharingTest, FrequentCallsOpenAnotherConnection) {
+  const auto keeper = require_value(TcpTransport::create(loop, options));
+  await_value(send_append(*keeper));
+  for (int index = 0; index < 200; ++index)
+    scope.spawn([&]() -> Task<> { std::ignore = co_await send_append(*client); });
+  loop.run_task(scope.join_tasks());
+  EXPECT_GT(request_count, 2);
+  EXPECT_LT(request_count, 100);
+}
+
+TEST_F(ConnectionSharingTest, StuckKeeperIsBypassedAndIdleConnectionIsClosed) {
+  std::binary_semaphore started(0);
+  std::binary_semaphore released(0);
+  const std::jthread keeper_thread([&] {
+    EventLoop stuck_loop;
+    const auto keeper = require_value(TcpTransport::create(stuck_loop, options));
+    started.release();
+    released.acquire();
+  });
+  started.acquire();
+  EXPECT_EQ(await_error(send_append(*client, "", 300ms)).code, ErrorCode::kTimeout);
+  await_value(send_append(*client));
+  const TimePoint deadline = get_deadline();
+  while (!loop.run_task(send_request("on the control lane")) && loop.get_time() < deadline) run_for(1ms);
+  EXPECT_EQ(request_count, 2);
+  released.release();
 }
 
 TEST_F(TransportTest, RejectsEmptyAndWrongSecret) {
