@@ -23,6 +23,7 @@ struct Arguments {
   AgedDatasetOptions dataset;
   bool has_fixed_ranges = false;
   uint32_t index = 0;
+  uint32_t stub_count = 1;
   uint32_t loader_count = 1;
   std::vector<std::string> endpoints;
   TrafficOptions traffic;
@@ -59,9 +60,10 @@ Result<void> run_command(const Arguments& arguments) {
     return loop.run_task(age_synthetic_drives(loop, settings.drive_paths.at(0), dataset, arguments.index));
   if (arguments.command == "traffic") return print_traffic_result(loop, arguments, settings);
   if (arguments.command == "stub-gateway") return run_stub_gateway(loop, settings, arguments.index);
-  if (arguments.command == "stub-domain") return run_stub_domain(loop, settings, arguments.index);
+  if (arguments.command == "stub-domain") return run_stub_domain(loop, settings, arguments.index, arguments.stub_count);
   ZS_ASSIGN(const ClusterConnection connection, ClusterConnection::create(loop, settings));
-  if (arguments.command == "stub-roots") return loop.run_task(write_stub_roots(connection.get_environment()));
+  if (arguments.command == "stub-roots")
+    return loop.run_task(write_stub_roots(connection.get_environment(), arguments.stub_count));
   return loop.run_task(
       load_aged_ranges(connection.get_environment(), dataset, arguments.index, arguments.loader_count));
 }
@@ -89,6 +91,7 @@ int run_program(int argument_count, char** argument_values) {
   app.add_option("--vehicles-per-range", dataset.vehicles_per_range)->check(CLI::PositiveNumber);
   app.add_option("--chunks-per-trip", dataset.chunks_per_trip)->check(CLI::PositiveNumber);
   app.add_option("--index", arguments.index, "Of the target, loader or stub");
+  app.add_option("--count", arguments.stub_count, "Of stub roots, or of the stub targets in a domain");
   app.add_flag("--fixed-ranges", arguments.has_fixed_ranges, "The controller neither splits nor merges for load");
   app.add_option("--loaders", arguments.loader_count)->check(CLI::PositiveNumber);
   app.add_option("--endpoint", arguments.endpoints);

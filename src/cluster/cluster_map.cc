@@ -12,42 +12,33 @@ bool ClusterMap::has_gap_before(const pb::MapDelta& delta) const {
          (delta.version().map_id() != version_.map_id() || delta.base_version() > version_.version());
 }
 
-bool ClusterMap::apply_delta(const pb::MapDelta& delta) {
+void ClusterMap::apply_delta(const pb::MapDelta& delta) {
   const bool is_outdated =
       delta.version().map_id() == version_.map_id() && delta.version().version() <= version_.version();
   pb::MapEntries list;
-  if (is_outdated || has_gap_before(delta) || !list.ParseFromString(delta.entries())) return false;
-  const uint64_t previous_topology_version = topology_version_;
-  bool has_gateway_change = false;
+  if (is_outdated || has_gap_before(delta) || !list.ParseFromString(delta.entries())) return;
   if (delta.is_complete()) remove_unlisted_targets(list);
+  std::vector<const pb::MapEntry::Route*> routes;
   for (const pb::MapEntry& entry : list.entries()) {
     if (entry.has_target()) apply_target(entry.target());
-    if (entry.has_route()) apply_route(entry.route());
-    if (entry.has_revoked_incarnation()) {
-      const auto& revoked = entry.revoked_incarnation();
-      revoked_incarnations_.erase(
-          std::exchange(revoked_incarnation_by_member_[revoked.member_id()], revoked.incarnation()));
-      revoked_incarnations_.insert(revoked.incarnation());
-    }
-    has_gateway_change |= entry.has_route() || entry.has_revoked_incarnation();
+    if (entry.has_route()) routes.push_back(&entry.route());
+    if (entry.has_revoked_incarnation()) apply_revocation(entry.revoked_incarnation());
+    if (entry.has_route() || entry.has_revoked_incarnation()) ++gateway_change_count_;
   }
+  // The routes of a delta do not overlap. In key order, those of the first map are only appended.
+  std::ranges::sort(routes, {}, [](const auto* route) { return std::string_view(route->interval().start()); });
+  for (const pb::MapEntry::Route* route : routes) apply_route(*route);
   // A target's free space may precede the target itself in the delta.
   for (const pb::MapEntry& entry : list.entries()) {
-    if (!entry.has_free_space()) continue;
-    const auto target = targets_.find(entry.free_space().target_id());
-    if (target == targets_.end()) continue;
-    const pb::MapEntry::FreeSpace& space = entry.free_space();
-    target->second.free_zone_count = space.free_zone_count();
-    target->second.donor_drive_ids.assign(space.donor_drive_ids().begin(), space.donor_drive_ids().end());
-    target->second.missing_zone_count = space.missing_zone_count();
+    if (entry.has_free_space()) apply_free_space(entry.free_space());
   }
   version_ = delta.version();
-  return has_gateway_change || topology_version_ != previous_topology_version;
+  ++change_count_;
 }
 
 ReplicaState ClusterMap::get_replica_state(const pb::Replica& replica) const {
-  const auto found = target_entries_.find(replica.target_id());
-  if (found == target_entries_.end()) return ReplicaState::kUnreachable;
+  const auto found = target_entries_->find(replica.target_id());
+  if (found == target_entries_->end()) return ReplicaState::kUnreachable;
   const pb::MapEntry::Target& target = found->second;
   if (target.state() == pb::TARGET_STATE_LOST) return ReplicaState::kLost;
   if (target.state() != pb::TARGET_STATE_UP) return ReplicaState::kUnreachable;
@@ -57,21 +48,22 @@ ReplicaState ClusterMap::get_replica_state(const pb::Replica& replica) const {
 }
 
 const RangeRoute* ClusterMap::find_route(std::string_view key) const {
-  const auto next = routes_.upper_bound(key);
-  if (next == routes_.begin()) return nullptr;
-  const RangeRoute& route = std::prev(next)->second;
+  const auto next = std::ranges::upper_bound(*routes_, key, {}, &IndexedRoute::start_key);
+  if (next == routes_->begin()) return nullptr;
+  const RangeRoute& route = *std::prev(next)->route;
   return contains_key(route.interval, key) ? &route : nullptr;
 }
 
 void ClusterMap::apply_target(const pb::MapEntry::Target& entry) {
-  const auto [stored, is_new] = target_entries_.try_emplace(entry.target_id());
-  if (!is_new && entry.state() == pb::TARGET_STATE_UNKNOWN) return;
-  // A new controller starts the grace period again, which must not interrupt repair.
-  const bool has_timed_out = stored->second.state() == pb::TARGET_STATE_LOST && !stored->second.is_declared_lost();
-  if (has_timed_out && entry.state() == pb::TARGET_STATE_DOWN) return;
-  if (stored->second.SerializeAsString() == entry.SerializeAsString()) return;
-  stored->second = entry;
-  TargetInfo& target = targets_[entry.target_id()];
+  if (const auto stored = target_entries_->find(entry.target_id()); stored != target_entries_->end()) {
+    if (entry.state() == pb::TARGET_STATE_UNKNOWN) return;
+    // A new controller starts the grace period again, which must not interrupt repair.
+    const bool has_timed_out = stored->second.state() == pb::TARGET_STATE_LOST && !stored->second.is_declared_lost();
+    if (has_timed_out && entry.state() == pb::TARGET_STATE_DOWN) return;
+    if (stored->second.SerializeAsString() == entry.SerializeAsString()) return;
+  }
+  target_entries_.edit_value()[entry.target_id()] = entry;
+  TargetInfo& target = targets_.edit_value()[entry.target_id()];
   target = {.target_id = entry.target_id(),
             .name = entry.name(),
             .address = entry.address(),
@@ -91,31 +83,53 @@ void ClusterMap::apply_target(const pb::MapEntry::Target& entry) {
   ++topology_version_;
 }
 
+void ClusterMap::apply_free_space(const pb::MapEntry::FreeSpace& entry) {
+  if (!targets_->contains(entry.target_id())) return;
+  TargetInfo& target = targets_.edit_value().at(entry.target_id());
+  target.free_zone_count = entry.free_zone_count();
+  target.donor_drive_ids.assign(entry.donor_drive_ids().begin(), entry.donor_drive_ids().end());
+  target.missing_zone_count = entry.missing_zone_count();
+}
+
 void ClusterMap::apply_route(const pb::MapEntry::Route& entry) {
   const pb::KeyInterval& interval = entry.interval();
-  auto route = routes_.lower_bound(interval.start());
   // A new controller sends every route again, and a heartbeat's reply often repeats a broadcast.
-  if (route != routes_.end() && route->second.range_id == entry.range_id() && route->second.epoch == entry.epoch() &&
-      route->second.owner_address == entry.owner_address() && route->second.owner_endpoint == entry.owner_endpoint() &&
-      route->second.owner_host_id == entry.owner_host_id()) {
+  if (const RangeRoute* known = find_route(interval.start());
+      known != nullptr && known->range_id == entry.range_id() && known->epoch == entry.epoch() &&
+      known->owner_address == entry.owner_address() && known->owner_endpoint == entry.owner_endpoint() &&
+      known->owner_host_id == entry.owner_host_id()) {
     return;
   }
-  while (route != routes_.end() && is_before_end(route->first, interval.end())) route = routes_.erase(route);
-  routes_.try_emplace(route, interval.start())->second = {.range_id = entry.range_id(),
-                                                          .epoch = entry.epoch(),
-                                                          .interval = interval,
-                                                          .owner_address = entry.owner_address(),
-                                                          .owner_name = entry.owner_name(),
-                                                          .owner_endpoint = entry.owner_endpoint(),
-                                                          .owner_host_id = entry.owner_host_id()};
+  const auto route = std::make_shared<const RangeRoute>(RangeRoute{.range_id = entry.range_id(),
+                                                                   .epoch = entry.epoch(),
+                                                                   .interval = interval,
+                                                                   .owner_address = entry.owner_address(),
+                                                                   .owner_name = entry.owner_name(),
+                                                                   .owner_endpoint = entry.owner_endpoint(),
+                                                                   .owner_host_id = entry.owner_host_id()});
+  std::vector<IndexedRoute>& routes = routes_.edit_value();
+  auto first = std::ranges::lower_bound(routes, std::string_view(interval.start()), {}, &IndexedRoute::start_key);
+  auto end = first;
+  while (end != routes.end() && is_before_end(end->start_key, interval.end())) ++end;
+  // A failover replaces one element, and so moves no other.
+  first = first == end ? routes.emplace(first) : std::prev(routes.erase(std::next(first), end));
+  *first = {route->interval.start(), route};
+}
+
+void ClusterMap::apply_revocation(const pb::MapEntry::RevokedIncarnation& entry) {
+  if (is_incarnation_revoked(entry.incarnation())) return;
+  auto& [incarnation_by_member, incarnations] = revocations_.edit_value();
+  incarnations.erase(std::exchange(incarnation_by_member[entry.member_id()], entry.incarnation()));
+  incarnations.insert(entry.incarnation());
 }
 
 void ClusterMap::remove_unlisted_targets(const pb::MapEntries& list) {
   std::set<uint32_t> listed_ids;
   for (const pb::MapEntry& entry : list.entries()) listed_ids.insert(entry.target().target_id());
   const auto is_unlisted = [&](const auto& target) { return !listed_ids.contains(target.first); };
-  std::erase_if(target_entries_, is_unlisted);
-  topology_version_ += std::erase_if(targets_, is_unlisted);
+  if (std::ranges::none_of(*targets_, is_unlisted)) return;
+  std::erase_if(target_entries_.edit_value(), is_unlisted);
+  topology_version_ += std::erase_if(targets_.edit_value(), is_unlisted);
 }
 
 }  // namespace zonestore

@@ -12,6 +12,8 @@ constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kRetryDelayStep = 20ms;
 constexpr int64_t kMaxRetryDelayStepCount = 50;
 constexpr Duration kReloadInterval = 3s;
+// A slow etcd delays the controller, whose silence makes every node read etcd.
+constexpr int kReloadDelayPerLatency = 10;
 
 }  // namespace
 
@@ -54,11 +56,12 @@ void ControllerLocator::set_active_controller(const std::string& address) {
   failure_count_ = 0;
   failed_round_count_ = 0;
   // An election normally ends, and its winner contacts this node, before the next load.
-  if (!addresses_.empty()) next_load_time_ = environment_.runtime.get_time() + kReloadInterval;
+  if (!addresses_.empty()) next_load_time_ = environment_.runtime.get_time() + kReloadInterval + retry_delay_extension_;
   changed_.notify_all();
 }
 
 Task<> ControllerLocator::load_addresses() {
+  const TimePoint start_time = environment_.runtime.get_time();
   const auto entries = co_await environment_.coordinator.read_prefix(kControllerKeyPrefix);
   if (!entries || entries->empty()) {
     load_error_ = entries ? "no controller has registered in etcd" : entries.error().message;
@@ -73,7 +76,9 @@ Task<> ControllerLocator::load_addresses() {
   }
   addresses_.clear();
   for (const CoordinatorEntry& entry : *entries) addresses_.push_back(entry.value);
-  next_load_time_ = environment_.runtime.get_time() + kReloadInterval;
+  const TimePoint now = environment_.runtime.get_time();
+  next_load_time_ =
+      now + kReloadInterval + std::max(retry_delay_extension_, kReloadDelayPerLatency * (now - start_time));
   changed_.notify_all();
 }
 

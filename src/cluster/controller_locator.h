@@ -31,6 +31,7 @@ class ControllerLocator {
   }
 
   void set_active_controller(const std::string& address);
+  const std::string& get_active_controller() const { return current_address_; }
   // Lengthens the delay that follows a failure of every controller by up to `extension`.
   void set_retry_delay_extension(Duration extension) { retry_delay_extension_ = extension; }
 

@@ -8,6 +8,8 @@ namespace {
 
 constexpr int kFanOut = 8;
 constexpr Duration kUpdateTimeout = 250ms;
+// A complete map has megabytes, and its kFanOut copies share the sender's link.
+constexpr Duration kTimeoutPerByte = 200ns;
 // If the sender's own link is the cause of the failures, more attempts would add to its load.
 constexpr int kMaxAttemptCount = 3;
 constexpr size_t kMaxPendingCount = 256;
@@ -25,10 +27,11 @@ void MapRelay::forward_update(pb::UpdateMapRequest update) {
 }
 
 Task<> MapRelay::send_to_subtree(pb::UpdateMapRequest update) {
+  const Duration timeout = kUpdateTimeout + kTimeoutPerByte * std::ssize(update.map().entries());
   for (int attempt = 0; attempt < kMaxAttemptCount && !update.addresses().empty(); ++attempt) {
     const std::string address = update.addresses(0);
     update.mutable_addresses()->DeleteSubrange(0, 1);
-    if (co_await call_rpc(transport_, address, kUpdateMap, update, kUpdateTimeout)) break;
+    if (co_await call_rpc(transport_, address, kUpdateMap, update, timeout)) break;
     ZS_PROBE("map_relay.recipient_failed");
   }
   --pending_count_;

@@ -1,5 +1,7 @@
 #include "cluster/membership.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/call_relay.h"
@@ -15,6 +17,13 @@ constexpr Duration kRegistrationTimeout = 2s;
 constexpr Duration kHeartbeatTimeout = 1500ms;
 constexpr Duration kTargetListTimeout = 1s;
 constexpr Duration kMinHeartbeatInterval = 5ms;
+// A thread that misses it sends its heartbeat by itself.
+constexpr Duration kCollectionTimeout = 50ms;
+// The thread that sent the last heartbeat is this much earlier than the others, and so remains the sender. After a slow
+// round trip it is this much later, because its own delay would count as that of every thread.
+constexpr Duration kSenderLead = 10ms;
+constexpr Duration kMaxSenderRoundTrip = 5ms;
+constexpr Duration kGroupPollInterval = 5ms;
 constexpr Duration kMinReportInterval = 150ms;
 // Spreads the reports of a failure that every gateway observes. It adds to the failover time.
 constexpr Duration kMaxUrgentHeartbeatDelay = 200ms;
@@ -29,6 +38,7 @@ constexpr uint64_t kSkewWarningReadingCount = 10;  // The first readings after a
 Membership::Membership(NodeEnvironment environment, MembershipConfig config)
     : environment_(environment),
       config_(std::move(config)),
+      interval_(kHeartbeatTimeout),
       locator_(environment),
       links_(environment,
              {.on_failure = [this] { schedule_early_heartbeat(kMaxUrgentHeartbeatDelay, kMinLinkReportInterval); },
@@ -36,6 +46,7 @@ Membership::Membership(NodeEnvironment environment, MembershipConfig config)
       readiness_(environment, map_, links_, config_.role, compute_node_id(config_.name)),
       map_relay_(environment.transport) {
   environment_.runtime.reference_time.require_reading();
+  if (config_.group) config_.group->add_thread(config_.thread_index, environment_.transport.get_address());
 }
 
 void Membership::register_handlers(RpcDispatcher& dispatcher) {
@@ -53,6 +64,23 @@ void Membership::register_handlers(RpcDispatcher& dispatcher) {
     map_relay_.forward_update(std::move(request));
     co_return {};
   });
+  if (!config_.group) return;
+  dispatcher.register_handler(kCollectHeartbeat, std::bind_front(&Membership::answer_collection, this));
+  dispatcher.register_handler(kShareResponse, [this](const pb::ShareResponseRequest& request) {
+    apply_shared_response(request);
+    return Result<pb::ShareResponseResponse>();
+  });
+}
+
+template <typename Request, typename Response>
+void Membership::notify_thread(uint32_t thread_index, RpcMethod<Request, Response> method, const Request& request) {
+  const auto discard_reply = [](Task<Result<WithPayload<Response>>> call) -> Task<> { co_await call; };
+  notification_scope_.start_task(discard_reply(
+      call_rpc(environment_.transport, thread_addresses_[thread_index], method, request, kHeartbeatTimeout)));
+}
+
+bool Membership::is_process_member() const {
+  return thread_addresses_.size() > 1 && is_feature_enabled(cluster_version_, Feature::kProcessMembers);
 }
 
 pb::ProbeNodeResponse Membership::answer_probe(const pb::ProbeNodeRequest& request) {
@@ -81,7 +109,30 @@ std::string Membership::find_relay(const std::string& address) {
 }
 
 Task<Result<NodeIdentity>> Membership::register_node() {
+  ZS_CO_ASSIGN(const auto response, co_await (config_.group ? register_with_group() : send_registration()));
+  identity_ = {.cluster_id = response.cluster_id(), .node_id = response.node_id(), .boot_id = config_.boot_id};
+  for (const pb::DriveReport& drive : response.drives()) identity_.reported_drives[drive.drive_id()] = drive;
+  record_versions(response.cluster_version(), response.announced_version());
+  co_return identity_;
+}
+
+Task<Result<pb::RegisterNodeResponse>> Membership::register_with_group() {
+  ThreadGroup& group = *config_.group;
+  while (group.get_addresses().empty()) co_await environment_.runtime.sleep_for(kGroupPollInterval);
+  thread_addresses_ = group.get_addresses();
+  if (config_.thread_index == 0) group.set_registration(co_await send_registration());
+  std::optional<Result<pb::RegisterNodeResponse>> registration;
+  while (!(registration = group.get_registration())) co_await environment_.runtime.sleep_for(kGroupPollInterval);
+  ZS_CO_ASSIGN(pb::RegisterNodeResponse response, *std::move(registration));
+  if (config_.thread_index == 0 ||
+      is_feature_enabled(decode_cluster_version(response.cluster_version()), Feature::kProcessMembers))
+    co_return response;
+  co_return co_await send_registration();
+}
+
+Task<Result<pb::RegisterNodeResponse>> Membership::send_registration() {
   pb::RegisterNodeRequest request;
+  request.mutable_thread_addresses()->Add(thread_addresses_.begin(), thread_addresses_.end());
   request.set_name(config_.name);
   request.set_role(config_.role);
   request.set_boot_id(config_.boot_id);
@@ -94,14 +145,8 @@ Task<Result<NodeIdentity>> Membership::register_node() {
   *request.mutable_software() = get_software_version();
   next_warning_time_ = environment_.runtime.get_time() + kWarningInterval;
   while (true) {
-    const auto response = co_await locator_.call_controller(kRegisterNode, request, kRegistrationTimeout);
-    if (has_error(response, ErrorCode::kInvalidArgument)) co_return std::unexpected(response.error());
-    if (response) {
-      identity_ = {.cluster_id = response->cluster_id(), .node_id = response->node_id(), .boot_id = config_.boot_id};
-      for (const pb::DriveReport& drive : response->drives()) identity_.reported_drives[drive.drive_id()] = drive;
-      record_versions(response->cluster_version(), response->announced_version());
-      co_return identity_;
-    }
+    auto response = co_await locator_.call_controller(kRegisterNode, request, kRegistrationTimeout);
+    if (response || has_error(response, ErrorCode::kInvalidArgument)) co_return response;
     log_failure(response.error());
   }
 }
@@ -164,44 +209,153 @@ void Membership::handle_map_update(const pb::UpdateMapRequest& request) {
                                return entry.target().target_id() == identity_.node_id;
                              });
   if (is_new_term || has_own_entry || is_departing_) schedule_early_heartbeat(interval_extension_, interval_extension_);
+  update_map();
+  if (request.is_applied()) return;
   if (map_.has_gap_before(request.map())) {
     ZS_PROBE("membership.map_update_missed");
     schedule_early_heartbeat(kMaxUrgentHeartbeatDelay, interval_extension_);
   }
-  if (map_.apply_delta(request.map())) changed_.notify_all();
+  update_map(request.map());
+  if (!is_process_member()) return;
+  pb::UpdateMapRequest applied;
+  applied.set_cluster_id(request.cluster_id());
+  applied.set_term(request.term());
+  applied.set_controller_address(request.controller_address());
+  applied.set_is_applied(true);
+  for (uint32_t index = 0; index < thread_addresses_.size(); ++index) {
+    if (index != config_.thread_index) notify_thread(index, kUpdateMap, applied);
+  }
+}
+
+void Membership::update_map(const pb::MapDelta& delta) {
+  const uint64_t change_count = map_.get_urgent_change_count();
+  if (thread_addresses_.size() > 1) {
+    if (delta.has_version()) config_.group->apply_delta(delta);
+    map_ = config_.group->get_map();
+  } else if (delta.has_version()) {
+    map_.apply_delta(delta);
+  }
+  if (map_.get_urgent_change_count() != change_count) changed_.notify_all();
 }
 
 // An early heartbeat cancels the pending one, which may be lost or addressed to a replaced controller.
 Task<> Membership::supervise_heartbeats() {
-  while (true) {
-    const uint64_t first_sequence = heartbeat_sequence_ + 1;
+  // The first heartbeat fetches the whole map, so it waits until every thread can take part.
+  is_follower_ = is_process_member() && config_.thread_index != 0;
+  if (is_follower_) last_heartbeat_time_ = environment_.runtime.get_time();
+  if (is_process_member() && !is_follower_) co_await environment_.runtime.sleep_for(2 * kGroupPollInterval);
+  for (bool is_due = !is_follower_;; is_due = true) {
+    const uint64_t first_sequence = heartbeat_sequence_ + (is_due ? 1 : 0);
     TaskScope sender;
-    sender.spawn(send_heartbeats());
+    sender.spawn(send_heartbeats(is_due));
     do {
       co_await heartbeat_requested_.wait();
       // Cancelling every heartbeat before its reply arrives would starve the map.
       const bool follows_cancellation = heartbeat_sequence_ <= first_sequence;
       co_await environment_.runtime.sleep_until(last_heartbeat_time_ +
                                                 (follows_cancellation ? 10 : 1) * kMinHeartbeatInterval);
-    } while (!is_heartbeat_requested_);
+    } while (!is_heartbeat_requested_ || is_collecting_);
   }
 }
 
-Task<> Membership::send_heartbeats() {
-  while (true) {
-    const auto response = co_await locator_.call_controller(kHeartbeat, make_heartbeat(), kHeartbeatTimeout);
-    Duration interval = kMinHeartbeatInterval;
-    if (response || has_error(response, ErrorCode::kNotFound)) is_removed_ = !response;
-    if (response) {
-      round_trip_time_ = environment_.runtime.get_time() - last_heartbeat_time_;
-      interval = std::max<Duration>(interval, response->interval_ms() * 1ms);
-      apply_response(*response);
-    } else {
-      next_report_time_ = {};
-      log_failure(response.error());
-    }
-    co_await environment_.runtime.sleep_until(last_heartbeat_time_ + interval);
+Task<> Membership::send_heartbeats(bool is_due) {
+  const auto get_due_time = [this] {
+    if (has_lost_heartbeat_ && !is_follower_) return last_heartbeat_time_ + kMinHeartbeatInterval;
+    if (is_follower_ || !is_process_member()) return last_heartbeat_time_ + interval_;
+    return last_heartbeat_time_ + interval_ + (round_trip_time_ > kMaxSenderRoundTrip ? kSenderLead : -kSenderLead);
+  };
+  for (;; is_due = environment_.runtime.get_time() >= get_due_time()) {
+    if (is_due) co_await send_heartbeat();
+    // A shared reply may shorten the interval.
+    co_await response_received_.wait_until(environment_.runtime, get_due_time());
   }
+}
+
+Task<> Membership::send_heartbeat() {
+  const std::optional<pb::HeartbeatRequest> request = co_await collect_heartbeats();
+  if (!request) co_return;
+  const TimePoint send_time = environment_.runtime.get_time();
+  const auto response = co_await locator_.call_controller(kHeartbeat, *request, kHeartbeatTimeout);
+  has_lost_heartbeat_ = !response;
+  if (response) {
+    apply_response(*response, send_time);
+  } else {
+    next_report_time_ = {};
+    log_failure(response.error());
+    if (!has_error(response, ErrorCode::kNotFound)) co_return;
+    is_removed_ = true;
+  }
+  share_response(*request, response, send_time);
+}
+
+Task<std::optional<pb::HeartbeatRequest>> Membership::collect_heartbeats() {
+  if (!is_process_member()) co_return make_heartbeat();
+  Runtime& runtime = environment_.runtime;
+  ThreadGroup& group = *config_.group;
+  const TimePoint start_time = runtime.get_time();
+  is_collecting_ = true;
+  const absl::Cleanup end_collection = [this] { is_collecting_ = false; };
+  std::vector<Task<Result<WithPayload<pb::HeartbeatRequest>>>> calls;
+  std::vector<uint32_t> thread_indexes;
+  if (group.try_start_round(known_round_, start_time)) {
+    pb::CollectHeartbeatRequest collection;
+    collection.set_needs_report(has_lost_heartbeat_);
+    for (uint32_t index = 0; index < thread_addresses_.size(); ++index) {
+      if (index == config_.thread_index || group.is_late(index)) continue;
+      thread_indexes.push_back(index);
+      calls.push_back(call_rpc(environment_.transport, thread_addresses_[index], kCollectHeartbeat, collection,
+                               kCollectionTimeout));
+    }
+  } else if (!group.is_late(config_.thread_index)) {
+    const uint64_t sequence = heartbeat_sequence_;
+    co_await collected_.wait_for(runtime, kCollectionTimeout);
+    if (heartbeat_sequence_ != sequence) co_return std::nullopt;
+  }
+  auto replies = co_await when_all(std::move(calls));
+  pb::HeartbeatRequest request = make_heartbeat();
+  last_heartbeat_time_ = start_time;  // A slow thread must not make the others late.
+  is_follower_ = false;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (replies[index]) *request.add_other_threads() = std::move(replies[index]->message);
+    if (!has_error(replies[index], ErrorCode::kTimeout)) continue;
+    ZS_PROBE("membership.thread_late");
+    group.set_late(thread_indexes[index], true);
+  }
+  co_return request;
+}
+
+Result<pb::HeartbeatRequest> Membership::answer_collection(const pb::CollectHeartbeatRequest& request) {
+  if (scope_.empty()) return make_error(ErrorCode::kUnavailable, "the thread has not registered");
+  if (request.needs_report()) next_report_time_ = {};
+  is_follower_ = true;
+  collected_.notify_all();
+  pb::HeartbeatRequest heartbeat = make_heartbeat();
+  last_heartbeat_time_ = config_.group->get_round_time();
+  return heartbeat;
+}
+
+void Membership::share_response(const pb::HeartbeatRequest& request, const Result<pb::HeartbeatResponse>& response,
+                                TimePoint send_time) {
+  if (request.other_threads().empty()) return;
+  pb::ShareResponseRequest shared;
+  if (response) *shared.mutable_response() = *response;
+  if (response) shared.mutable_response()->clear_map();
+  shared.set_controller_address(locator_.get_active_controller());
+  shared.set_send_time_ns(send_time.time_since_epoch() / 1ns);
+  for (const pb::HeartbeatRequest& other : request.other_threads()) {
+    if (response) shared.mutable_response()->set_may_exit(response->may_exit() && other.is_departing());
+    notify_thread(other.thread_index(), kShareResponse, shared);
+  }
+}
+
+void Membership::apply_shared_response(const pb::ShareResponseRequest& request) {
+  if (!request.has_response()) {
+    is_removed_ = true;
+    return;
+  }
+  locator_.set_active_controller(request.controller_address());
+  has_lost_heartbeat_ = false;
+  apply_response(request.response(), TimePoint(request.send_time_ns() * 1ns));
 }
 
 // A gateway that cannot write a root cannot take over a range.
@@ -216,6 +370,11 @@ pb::HeartbeatRequest Membership::make_heartbeat() {
   last_heartbeat_time_ = environment_.runtime.get_time();
   is_heartbeat_requested_ = false;
   early_heartbeat_scope_.cancel_tasks();
+  update_map();
+  if (config_.group) {
+    known_round_ = config_.group->get_round();
+    config_.group->set_late(config_.thread_index, false);
+  }
   pb::HeartbeatRequest request;
   request.set_cluster_id(identity_.cluster_id);
   request.set_node_id(identity_.node_id);
@@ -245,7 +404,10 @@ pb::HeartbeatRequest Membership::make_heartbeat() {
   return request;
 }
 
-void Membership::apply_response(const pb::HeartbeatResponse& response) {
+void Membership::apply_response(const pb::HeartbeatResponse& response, TimePoint send_time) {
+  round_trip_time_ = environment_.runtime.get_time() - send_time;
+  interval_ = std::max<Duration>(kMinHeartbeatInterval, response.interval_ms() * 1ms);
+  is_removed_ = false;
   next_warning_time_ = environment_.runtime.get_time() + kWarningInterval;
   contact_time_ = environment_.runtime.get_time();
   controller_term_ = response.term();
@@ -255,7 +417,8 @@ void Membership::apply_response(const pb::HeartbeatResponse& response) {
   interval_extension_ = response.interval_extension_ms() * 1ms;
   locator_.set_retry_delay_extension(2 * interval_extension_);
   record_versions(response.cluster_version(), response.announced_version());
-  if (map_.apply_delta(response.map()) || halt_reason_ != response.halt_reason()) changed_.notify_all();
+  update_map(response.map());
+  if (halt_reason_ != response.halt_reason()) changed_.notify_all();
   halt_reason_ = response.halt_reason();
   for (const std::string& address : response.suspect_addresses()) links_.suspect_link(address);
   relay_address_ = response.relay_address();

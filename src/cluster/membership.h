@@ -11,6 +11,7 @@
 #include "cluster/map_relay.h"
 #include "cluster/node_environment.h"
 #include "cluster/readiness.h"
+#include "cluster/thread_group.h"
 #include "protocol/controller_methods.h"
 
 namespace zonestore {
@@ -24,6 +25,7 @@ struct MembershipConfig {
   std::string endpoint;                    // Gateways only: the HOST:PORT that serves S3.
   std::string host_id;                     // Gateways only. See GatewayConfig.
   uint64_t thread_memory_limit_bytes = 0;  // See pb::NodeRecord.
+  std::shared_ptr<ThreadGroup> group;      // Required for a gateway with several threads.
 };
 
 struct NodeIdentity {
@@ -37,6 +39,10 @@ struct NodeIdentity {
 
 // The agent that connects a target, or one gateway thread, to the active controller. Call register_handlers(), then
 // register_node(), then start_heartbeats() once the node can serve requests.
+//
+// The threads of a gateway register once, and share one map and one heartbeat. The first thread whose heartbeat is due
+// collects those of the others, and passes the reply on. A stuck thread is thus missing from the heartbeat and loses
+// its ranges, whichever it is. Without Feature::kProcessMembers, each thread registers and sends by itself.
 class Membership final : public ClusterView {
  public:
   using ReportFunction = std::function<pb::NodeReport()>;
@@ -91,16 +97,31 @@ class Membership final : public ClusterView {
   std::string find_relay(const std::string& address) override;
 
  private:
+  Task<Result<pb::RegisterNodeResponse>> send_registration();
+  Task<Result<pb::RegisterNodeResponse>> register_with_group();
+  bool is_process_member() const;
+
   Task<> supervise_heartbeats();
-  Task<> send_heartbeats();
+  Task<> send_heartbeats(bool is_due);
+  Task<> send_heartbeat();
+  // Returns nothing if another thread has collected this one's heartbeat meanwhile.
+  Task<std::optional<pb::HeartbeatRequest>> collect_heartbeats();
+  Result<pb::HeartbeatRequest> answer_collection(const pb::CollectHeartbeatRequest& request);
+  void share_response(const pb::HeartbeatRequest& request, const Result<pb::HeartbeatResponse>& response,
+                      TimePoint send_time);
+  void apply_shared_response(const pb::ShareResponseRequest& request);
+  template <typename Request, typename Response>
+  void notify_thread(uint32_t thread_index, RpcMethod<Request, Response> method, const Request& request);
   Task<> monitor_coordinator();
   void request_heartbeat();
   // For events that many nodes observe at once. In a large cluster it delays the heartbeat and limits its rate.
   void schedule_early_heartbeat(Duration max_delay, Duration min_interval);
   pb::ProbeNodeResponse answer_probe(const pb::ProbeNodeRequest& request);
   void handle_map_update(const pb::UpdateMapRequest& request);
+  // Also receives the changes that other threads have applied.
+  void update_map(const pb::MapDelta& delta = {});
   pb::HeartbeatRequest make_heartbeat();
-  void apply_response(const pb::HeartbeatResponse& response);
+  void apply_response(const pb::HeartbeatResponse& response, TimePoint send_time);
   Task<> store_target_list(pb::TargetList list, uint64_t map_id);
   void record_versions(const pb::ClusterVersion& enabled, const pb::ClusterVersion& announced);
   void record_reference_time(int64_t unix_time_ms);
@@ -125,7 +146,13 @@ class Membership final : public ClusterView {
   uint64_t incarnation_ = 0;
   TimePoint contact_time_;
   uint64_t heartbeat_sequence_ = 0;
-  uint64_t skewed_reading_count_ = 0;  // Consecutive.
+  uint64_t skewed_reading_count_ = 0;          // Consecutive.
+  std::vector<std::string> thread_addresses_;  // Of the group.
+  uint64_t known_round_ = 0;
+  bool is_follower_ = false;  // Another thread has sent this one's last heartbeat.
+  bool is_collecting_ = false;
+  bool has_lost_heartbeat_ = false;
+  Duration interval_;
   Duration interval_extension_{};
   Duration round_trip_time_{};
   TimePoint last_heartbeat_time_;
@@ -138,6 +165,7 @@ class Membership final : public ClusterView {
   bool is_removed_ = false;
   bool may_exit_ = false;
   Condition heartbeat_requested_;
+  Condition collected_;
   Condition response_received_;
   Condition changed_;
 
@@ -145,6 +173,7 @@ class Membership final : public ClusterView {
   LinkMonitor links_;
   Readiness readiness_;
   MapRelay map_relay_;
+  TaskScope notification_scope_;
   TaskScope early_heartbeat_scope_;
   TaskScope target_list_scope_;
   TaskScope scope_;

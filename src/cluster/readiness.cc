@@ -109,7 +109,8 @@ Task<bool> Readiness::check_links(bool starts_probes) {
 Task<bool> Readiness::is_partitioned_from_owners(std::string target_address, bool starts_probes) {
   std::map<uint32_t, std::string_view> owners;  // By the distance from this node's id, which spreads the probes.
   for (const auto& [start_key, route] : map_.get_routes()) {
-    if (!route.owner_address.empty()) owners.emplace(compute_node_id(route.owner_name) - node_id_, route.owner_address);
+    if (!route->owner_address.empty())
+      owners.emplace(compute_node_id(route->owner_name) - node_id_, route->owner_address);
   }
   owners.erase(0);
   std::vector<std::string> addresses;

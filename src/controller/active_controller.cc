@@ -166,21 +166,8 @@ Task<Result<pb::HeartbeatResponse>> ActiveController::handle_heartbeat(pb::Heart
   Runtime& runtime = state_.environment.runtime;
   if (request.cluster_id() == state_.cluster_id) election_.observe_revision(request.coordinator_revision());
   if (Member* member = find_sender(request)) {
-    if (request.sequence() > member->heartbeat_sequence) {
-      member->heartbeat_sequence = request.sequence();
-      member->unix_time_ms = request.unix_time_ms();
-      detector_.record_heartbeat(*member, request);
-      link_sampler_.record_heartbeat(request);
-      record_thread_delay(state_, *member, request);
-      target_list_publisher_.record_heartbeat(*member, request);
-      upgrade_.record_heartbeat(*member, request);
-      if (request.thread_index() == 0) {
-        const bool is_coordinator_up = state_.uptime - coordinator_outage_time_ >= kCoordinatorRecoveryTime;
-        for (Member* thread : state_.list_members(request.node_id()))
-          thread->lacks_coordinator = request.lacks_coordinator() && is_coordinator_up;
-      }
-      if (request.has_report()) record_report(*member, request);
-    }
+    if (request.sequence() > member->heartbeat_sequence) link_sampler_.record_heartbeat(request);
+    record_heartbeats(*member, request);
   } else {
     ZS_CO_TRY(co_await registry_.reload_node(request.node_id()));
     if (find_sender(request) == nullptr) co_await runtime.sleep_for(kPollInterval);  // Limits the reads of etcd.
@@ -198,6 +185,37 @@ Task<Result<pb::HeartbeatResponse>> ActiveController::handle_heartbeat(pb::Heart
   pb::HeartbeatResponse response;
   response.set_halt_reason(state_.halt_reason);
   co_return response;
+}
+
+void ActiveController::record_heartbeats(Member& sender, const pb::HeartbeatRequest& request) {
+  std::vector<std::pair<Member*, const pb::HeartbeatRequest*>> threads;
+  if (request.sequence() > sender.heartbeat_sequence) threads.emplace_back(&sender, &request);
+  for (const pb::HeartbeatRequest& other : request.other_threads()) {
+    Member* member = find_sender(other);
+    if (member != nullptr && other.sequence() > member->heartbeat_sequence) threads.emplace_back(member, &other);
+  }
+  for (const auto& [member, heartbeat] : threads) {
+    record_heartbeat(*member, *heartbeat);
+    sender.interval_extension = std::min(sender.interval_extension, member->interval_extension);
+  }
+  for (const auto& [member, heartbeat] : threads) {
+    member->interval_extension = sender.interval_extension;
+    record_thread_delay(state_, *member, *heartbeat);
+  }
+}
+
+void ActiveController::record_heartbeat(Member& member, const pb::HeartbeatRequest& request) {
+  member.heartbeat_sequence = request.sequence();
+  member.unix_time_ms = request.unix_time_ms();
+  detector_.record_heartbeat(member, request);
+  target_list_publisher_.record_heartbeat(member, request);
+  upgrade_.record_heartbeat(member, request);
+  if (request.thread_index() == 0) {
+    const bool is_coordinator_up = state_.uptime - coordinator_outage_time_ >= kCoordinatorRecoveryTime;
+    for (Member* thread : state_.list_members(request.node_id()))
+      thread->lacks_coordinator = request.lacks_coordinator() && is_coordinator_up;
+  }
+  if (request.has_report()) record_report(member, request);
 }
 
 Member* ActiveController::find_sender(const pb::HeartbeatRequest& request) {
@@ -238,14 +256,14 @@ pb::HeartbeatResponse ActiveController::make_response(const Member& member, cons
   upgrade_.fill_response(response);
   *response.mutable_map() = state_.map.make_delta(request.map_version(), member.role);
   *response.mutable_directives() = make_directives(member);
-  if (member.role == pb::NODE_ROLE_GATEWAY && request.has_report()) {
+  if (member.role == pb::NODE_ROLE_GATEWAY && (request.has_report() || request.other_threads_size() > 0)) {
     pb::ClusterSpace& space = *response.mutable_directives()->mutable_space();
     if (!summary_.has_unknown_target) space = space_;
     space.set_range_count(state_.ranges.size());
     space.set_gateway_thread_count(space_.gateway_thread_count());
   }
   response.set_halt_reason(state_.halt_reason);
-  response.set_may_exit(member.is_departing && may_exit(member));
+  response.set_may_exit(may_exit(request));
   response.set_coordinator_revision(election_.get_highest_revision());
   response.set_interval_ms((state_.get_base_interval(member.role) + member.interval_extension) / 1ms);
   response.set_interval_extension_ms(member.interval_extension / 1ms);
@@ -274,9 +292,19 @@ pb::Directives ActiveController::make_directives(const Member& member) const {
   return directives;
 }
 
-bool ActiveController::may_exit(const Member& member) const {
-  const bool owns_range =
-      std::ranges::any_of(state_.ranges, [&](const auto& range) { return state_.find_owner(range.second) == &member; });
+// The answer is for the departing threads of `request`.
+bool ActiveController::may_exit(const pb::HeartbeatRequest& request) const {
+  std::set<uint32_t> thread_indexes;
+  if (request.is_departing()) thread_indexes.insert(request.thread_index());
+  for (const pb::HeartbeatRequest& other : request.other_threads()) {
+    if (other.is_departing()) thread_indexes.insert(other.thread_index());
+  }
+  if (thread_indexes.empty()) return false;
+  const bool owns_range = std::ranges::any_of(state_.ranges, [&](const auto& range) {
+    const MemberId owner = range.second.get_owner_id();
+    return owner.node_id == request.node_id() && thread_indexes.contains(owner.thread_index) &&
+           state_.find_owner(range.second) != nullptr;
+  });
   return !owns_range ||
          std::ranges::none_of(state_.members, [&](const auto& other) { return can_own_ranges(state_, other.second); });
 }

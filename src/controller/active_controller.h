@@ -45,11 +45,13 @@ class ActiveController {
   Task<> poll_coordinator();
   Task<> record_usage();
   void update_summary();
+  void record_heartbeats(Member& sender, const pb::HeartbeatRequest& request);
+  void record_heartbeat(Member& member, const pb::HeartbeatRequest& request);
   Member* find_sender(const pb::HeartbeatRequest& request);
   void record_report(Member& member, const pb::HeartbeatRequest& request);
   pb::HeartbeatResponse make_response(const Member& member, const pb::HeartbeatRequest& request) const;
   pb::Directives make_directives(const Member& member) const;
-  bool may_exit(const Member& member) const;
+  bool may_exit(const pb::HeartbeatRequest& request) const;
 
   Election& election_;
   ClusterState state_;

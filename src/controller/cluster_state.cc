@@ -18,9 +18,12 @@ constexpr Duration kMinMeasuredTime = 300ms;
 constexpr size_t kRootsPerStep = 64;
 
 void remove_members(ClusterState& state, uint32_t node_id) {
-  for (const Member* member : state.list_members(node_id)) state.member_index.erase({node_id, member->id.thread_index});
-  std::erase_if(state.members, [&](const auto& member) { return member.first.node_id == node_id; });
-  std::erase_if(state.member_ids, [&](const auto& entry) { return entry.second.node_id == node_id; });
+  for (const Member* member : state.list_members(node_id)) {
+    const MemberId id = member->id;
+    if (state.find_member(member->address) == member) state.member_ids.erase(member->address);
+    state.member_index.erase({node_id, id.thread_index});
+    state.members.erase(id);
+  }
   state.assignment_needed.notify_all();
 }
 
@@ -192,7 +195,7 @@ Duration ClusterState::get_base_interval(pb::NodeRole role) const {
 }
 
 Duration ClusterState::get_interval_extension(pb::NodeRole role) const {
-  return std::chrono::round<Duration>(get_base_interval(role) * (heartbeat_interval_factor - 1));
+  return std::chrono::round<Duration>(get_base_interval(role) * (get_interval_factor(role) - 1));
 }
 
 bool ClusterState::is_overdue(const Member& member, Duration tolerance) const {

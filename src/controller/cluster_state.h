@@ -29,7 +29,8 @@ struct MemberId {
 
 enum class Liveness : uint8_t { kUnknown, kUp, kDown };  // kUnknown: neither heard nor timed out in this term.
 
-// A sender of heartbeats: a target, or one thread of a gateway. Its times are values of ClusterState::uptime.
+// A target, or one thread of a gateway, whose threads share their heartbeats. Its times are values of
+// ClusterState::uptime.
 struct Member {
   double get_delay_us() const { return round_trip_us + lateness_us; }
 
@@ -173,6 +174,9 @@ struct ClusterState {
   std::vector<Member*> list_members(uint32_t node_id);
   bool is_serving(const RangeEntry& range) const;
   Duration get_base_interval(pb::NodeRole role) const;
+  double get_interval_factor(pb::NodeRole role) const {
+    return role == pb::NODE_ROLE_TARGET ? target_interval_factor : gateway_interval_factor;
+  }
   // Returns what a member adds to the base interval between heartbeats.
   Duration get_interval_extension(pb::NodeRole role) const;
   // Returns whether the last heartbeat is clearly older than its interval plus `tolerance`.
@@ -191,7 +195,8 @@ struct ClusterState {
   Duration uptime{};
   uint64_t written_bytes = 0;  // By clients, during this term.
 
-  double heartbeat_interval_factor = 1;
+  double gateway_interval_factor = 1;
+  double target_interval_factor = 1;
   // So many members are overdue, or recently were, that the controller's own processor or link may be the cause.
   bool is_congested = false;
   Duration congestion_end_time{};

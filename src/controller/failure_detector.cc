@@ -8,7 +8,6 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "controller/cluster_summary.h"
-#include "controller/heartbeat_schedule.h"
 #include "controller/target_map.h"
 #include "protocol/controller_methods.h"
 
@@ -26,6 +25,21 @@ constexpr Duration kMinHoldDuration = 4s;
 constexpr Duration kMaxHoldDuration = 32s;
 constexpr Duration kExclusionMemory = 5min;
 constexpr size_t kMaxNamedCount = 20;
+constexpr Duration kCongestionDuration = 10s;
+// Gateways may use this share of max_heartbeat_rate however many targets there are. Requests wait for the detection of
+// a gateway's failure, and not for that of a target's.
+constexpr double kGatewayRateShare = 0.4;
+
+// The targets of the most affected failure domain do not count, because its loss says nothing about this controller.
+size_t count_unexplained_overdue_nodes(const ClusterState& state) {
+  std::map<std::string_view, size_t> domain_counts;
+  size_t max_domain_count = 0;
+  for (const auto& [id, member] : state.members) {
+    if (member.role == pb::NODE_ROLE_TARGET && member.liveness != Liveness::kDown && state.is_overdue(member))
+      max_domain_count = std::max(max_domain_count, ++domain_counts[state.nodes.at(id.node_id).failure_domain]);
+  }
+  return state.count_overdue_nodes() - max_domain_count;
+}
 
 void add_link_problem(pb::ClusterStatus& status, const char* code, std::string_view description,
                       const std::set<std::string>& names) {
@@ -46,7 +60,7 @@ void FailureDetector::record_heartbeat(Member& member, const pb::HeartbeatReques
   member.heartbeat_time = state_.uptime;
   // A pause of a suspect must be noticed at once, or it would look like a failure of its links.
   const bool is_suspect = member.is_excluded || std::exchange(member.is_reported, false);
-  member.interval_extension = is_suspect ? Duration() : compute_staggered_extension(state_, member);
+  member.interval_extension = is_suspect ? Duration() : state_.get_interval_extension(member.role);
   member.reporter_count = 0;
   member.is_mounting = false;
   member.incarnation = request.incarnation();
@@ -72,7 +86,7 @@ void FailureDetector::check_members(Duration elapsed) {
   hears_most_nodes_ = hears_most_nodes();
   const bool hears_any_node =
       std::ranges::any_of(state_.members, [&](const auto& entry) { return !state_.is_overdue(entry.second); });
-  update_heartbeat_interval(state_);
+  update_heartbeat_intervals();
   reported_links_.collect_reports(state_);
   cross_check_.check_suspects();
   probe_overdue_members();
@@ -88,6 +102,27 @@ void FailureDetector::check_members(Duration elapsed) {
   }
   update_exclusions();
   update_gateway_lists();
+}
+
+// Keeps the heartbeats below max_heartbeat_rate, and below half of that during congestion.
+void FailureDetector::update_heartbeat_intervals() {
+  if (const size_t overdue_count = count_unexplained_overdue_nodes(state_); overdue_count > kMaxOverdueNodeCount) {
+    if (!state_.is_congested) log_warning("node_count={} are overdue; peers must confirm each failure", overdue_count);
+    state_.congestion_end_time = state_.uptime + kCongestionDuration;
+  }
+  state_.is_congested = state_.uptime < state_.congestion_end_time;
+  const bool has_process_members = is_feature_enabled(state_.cluster_version, Feature::kProcessMembers);
+  double gateway_rate = 0;
+  double target_rate = 0;
+  for (const auto& [node_id, node] : state_.nodes) {
+    (node.is_target() ? target_rate : gateway_rate) += (has_process_members ? 1 : node.record.addresses_size()) /
+                                                       to_seconds(state_.get_base_interval(node.record.role()));
+  }
+  const double max_rate = state_.config.max_heartbeat_rate / (state_.is_congested ? 2 : 1);
+  const double common_factor = (gateway_rate + target_rate) / max_rate;
+  state_.gateway_interval_factor = std::max(1.0, std::min(common_factor, gateway_rate / kGatewayRateShare / max_rate));
+  state_.target_interval_factor =
+      std::max(1.0, target_rate / std::max(1.0, max_rate - (gateway_rate / state_.gateway_interval_factor)));
 }
 
 // Nodes that have been down for long, or that announced their departure, say nothing about this controller's network.
@@ -248,7 +283,8 @@ void FailureDetector::start_probe(Member& member, bool requests_heartbeat) {
   if (std::exchange(member.is_probing, true)) return;
   member.next_probe_time = state_.uptime + kTickInterval;
   if (member.liveness == Liveness::kDown) {
-    member.next_probe_time += std::chrono::round<Duration>(kDownMemberProbeInterval * state_.heartbeat_interval_factor);
+    member.next_probe_time +=
+        std::chrono::round<Duration>(kDownMemberProbeInterval * state_.get_interval_factor(member.role));
   }
   pb::ProbeNodeRequest request;
   if (requests_heartbeat) request.set_controller_address(state_.environment.transport.get_address());

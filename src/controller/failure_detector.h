@@ -32,6 +32,7 @@ class FailureDetector {
     Duration hold_duration{};  // For how long its links must work before it is included again.
   };
 
+  void update_heartbeat_intervals();
   bool hears_most_nodes() const;
   // Returns whether only the link between `member` and this controller seems to have failed.
   bool is_running_unheard(const Member& member) const;

@@ -1,6 +1,7 @@
 #include "controller/map_broadcaster.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 namespace zonestore {
 namespace {
@@ -34,7 +35,11 @@ pb::UpdateMapRequest MapBroadcaster::make_update(const pb::MapVersion& base_vers
   update.set_term(state_.term);
   update.set_controller_address(state_.environment.transport.get_address());
   *update.mutable_map() = state_.map.make_delta(base_version, role);
-  for (const Member* member : recipients) update.add_addresses(member->address);
+  const bool has_shared_maps = is_feature_enabled(state_.cluster_version, Feature::kProcessMembers);
+  boost::unordered_flat_set<uint32_t> node_ids;
+  for (const Member* member : recipients) {
+    if (node_ids.insert(member->id.node_id).second || !has_shared_maps) update.add_addresses(member->address);
+  }
   return update;
 }
 

@@ -30,8 +30,9 @@ Result<void> validate_registration(const pb::RegisterNodeRequest& request) {
     return make_error(ErrorCode::kInvalidArgument, "a node's name and a target's failure_domain need 1 to {} bytes",
                       kMaxNameLength);
   }
-  if (request.boot_id() == 0 || request.address().empty() ||
-      request.thread_index() >= (is_target ? 1 : kMaxThreadCount)) {
+  const uint32_t max_thread_count = is_target ? 1 : kMaxThreadCount;
+  if (request.boot_id() == 0 || request.address().empty() || request.thread_index() >= max_thread_count ||
+      std::cmp_greater(request.thread_addresses_size(), max_thread_count)) {
     return make_error(ErrorCode::kInvalidArgument, "node={} has an invalid boot_id={}, address={} or thread_index={}",
                       request.name(), request.boot_id(), request.address(), request.thread_index());
   }
@@ -260,6 +261,7 @@ Task<Result<void>> NodeRegistry::store_registration(uint32_t node_id, pb::Regist
   *record.mutable_software() = request.software();
   record.set_software_boot_id(request.boot_id());
   record.set_thread_memory_limit_bytes(request.thread_memory_limit_bytes());
+  if (!request.thread_addresses().empty()) *record.mutable_addresses() = request.thread_addresses();
   const int thread_index = static_cast<int>(request.thread_index());
   while (record.addresses_size() <= thread_index) record.add_addresses();
   record.set_addresses(thread_index, request.address());

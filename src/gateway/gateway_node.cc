@@ -23,7 +23,8 @@ struct GatewayNode::Components {
                          .thread_index = config.thread_index,
                          .endpoint = config.endpoint,
                          .host_id = config.host_id,
-                         .thread_memory_limit_bytes = config.index_memory_bytes}};
+                         .thread_memory_limit_bytes = config.index_memory_bytes,
+                         .group = config.group}};
   TargetMonitor targets{runtime, environment.transport, membership};
   Placement placement{runtime, membership, targets};
   RecordReader reader{runtime, membership, targets};

@@ -15,6 +15,7 @@
 namespace zonestore {
 
 class KeptObjectService;
+class ThreadGroup;
 
 struct GatewayConfig {
   std::string name;
@@ -22,6 +23,7 @@ struct GatewayConfig {
   std::string host_id;   // Equal for gateways that share a kernel, and thus its clocks. Empty if it is unknown.
   uint64_t boot_id = 0;  // Random, not 0, new for each run of the process, and shared by its threads.
   uint32_t thread_index = 0;
+  std::shared_ptr<ThreadGroup> group;  // Of the process.
 
   uint64_t read_ahead_bytes = uint64_t{256} << 20;  // For all of the thread's readers.
   uint64_t chunk_cache_bytes = kDefaultChunkCacheBytes;

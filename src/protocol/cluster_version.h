@@ -21,6 +21,7 @@ enum class Feature : uint8_t {
   kUnrecordedRevocations,
   kRehearsals,
   kChunkCopies,
+  kProcessMembers,
   kCodedSegments,
   kFollowing,
   kTargetTimes,
@@ -36,6 +37,7 @@ constexpr uint32_t get_required_version(Feature feature) {
     case Feature::kUnrecordedRevocations:
     case Feature::kRehearsals:
     case Feature::kChunkCopies:
+    case Feature::kProcessMembers:
     case Feature::kCodedSegments:
     case Feature::kFollowing:
     case Feature::kTargetTimes:

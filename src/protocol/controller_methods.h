@@ -24,6 +24,11 @@ inline constexpr RpcMethod<pb::ProbeNodeRequest, pb::ProbeNodeResponse> kProbeLi
 inline constexpr RpcMethod<pb::TestLinksRequest, pb::TestLinksResponse> kTestLinks{320};
 inline constexpr RpcMethod<pb::RelayCallRequest, pb::RelayCallResponse> kRelayCall{321, RpcLane::kBulk, false};
 inline constexpr RpcMethod<pb::UpdateMapRequest, pb::UpdateMapResponse> kUpdateMap{305};
+// Served by every gateway thread, for the others of its process.
+inline constexpr RpcMethod<pb::CollectHeartbeatRequest, pb::HeartbeatRequest> kCollectHeartbeat{340, RpcLane::kControl,
+                                                                                                false};
+inline constexpr RpcMethod<pb::ShareResponseRequest, pb::ShareResponseResponse> kShareResponse{341, RpcLane::kControl,
+                                                                                               false};
 // Version 0.3.0 also calls the methods 306 to 308, and tolerates kNotImplemented.
 
 // The Error::detail of a refused command that lacks only the reports of ranges that are changing their owner.

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "cluster/coordinator_keys.h"
+#include "cluster/thread_group.h"
 #include "controller/cluster_creation.h"
 #include "controller/controller_node.h"
 #include "simulation/cluster/cluster_config.h"
@@ -115,6 +116,7 @@ void SimulatedCluster::add_gateway(const ClusterConfig& config, size_t index) {
         node_config.host_id = shares_host ? "host" : node_config.name;
         node_config.index_memory_bytes = node.index_memory_bytes;
         node.gateway_boot_id = node_config.boot_id = simulator_.get_random().draw_integer(1, UINT64_MAX);
+        node_config.group = std::make_shared<ThreadGroup>(node.gateway_threads.size());
         auto program = std::make_shared<Program<GatewayNode>>();
         for (GatewayNode*& thread : node.gateway_threads) {
           node_config.thread_index = program->threads.size();

@@ -29,10 +29,12 @@ class CountingTransport : public RpcTransport {
   Task<> forward_call(uint64_t call_id, std::string address, CallOptions options, RpcMessage request) {
     if (send_delay_ > 0s) co_await runtime_.sleep_for(send_delay_);
     if (calls_.find_call(call_id) == nullptr) co_return;
-    ++rpc_count_;
-    rpc_bytes_ += request.header.size();
+    const auto get_name = [](std::string_view text) { return text.substr(0, text.find(':')); };
+    const size_t weight = get_name(address) == get_name(get_address()) ? 0 : 1;  // Only the network's traffic counts.
+    rpc_count_ += weight;
+    rpc_bytes_ += weight * request.header.size();
     Result<RpcMessage> reply = co_await inner_.send_request(std::move(address), options, std::move(request));
-    if (reply) rpc_bytes_ += reply->header.size();
+    if (reply) rpc_bytes_ += weight * reply->header.size();
     calls_.send_reply(call_id, std::move(reply));
   }
 
@@ -98,7 +100,8 @@ void ControllerFixture::start_gateway(const std::string& name) {
   MembershipConfig config{.name = name,
                           .boot_id = runtime_.generate_random(),
                           .endpoint = name + ":80",
-                          .thread_memory_limit_bytes = shape_.thread_memory_limit_bytes};
+                          .thread_memory_limit_bytes = shape_.thread_memory_limit_bytes,
+                          .group = std::make_shared<ThreadGroup>(shape_.thread_count)};
   for (; std::cmp_less(config.thread_index, shape_.thread_count); ++config.thread_index) {
     const std::string address = fmt::format("{}:{}", name, config.thread_index);
     gateways_[address] = std::make_unique<FakeGateway>(make_environment(address), config, workload_);

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "protocol/controller_methods.h"
 #include "unit/controller/controller_fixture.h"
 
@@ -55,6 +57,51 @@ TEST_F(ScaleTest, DetectsKilledGatewayAtEveryPhaseOfTheHeartbeatInterval) {
     kill_node(name);
     EXPECT_TRUE(wait_until([&] { return !has_route_to(name); }, 500ms)) << name;
   }
+}
+
+// Thread 0 is the first sender of its gateway's heartbeats.
+TEST_F(ScaleTest, StuckThreadLosesItsRangesAndTheOthersKeepTheirs) {
+  start_cluster({.gateway_count = 3, .thread_count = 4, .range_count = 12});
+  const auto count_thread_ranges = [&](const std::string& address) {
+    return std::ranges::count(read_roots(), address, [](const pb::RangeRoot& root) { return root.owner().address(); });
+  };
+  int64_t failover_count = 0;
+  for (const std::string address : {"gateway-1:0", "gateway-1:3", "gateway-1:1"}) {
+    ASSERT_GT(count_thread_ranges(address), 0);
+    failover_count += count_thread_ranges(address);
+    gateways_.erase(address);
+    network_.set_fault(address, Fault::kDropRequest);
+    EXPECT_TRUE(wait_until([&] { return count_thread_ranges(address) == 0; }, 1500ms)) << address;
+    runtime_.run_for(5s);
+    EXPECT_EQ(get_status().failover_count(), failover_count);
+  }
+  EXPECT_GT(count_thread_ranges("gateway-1:2"), 0);
+  EXPECT_EQ(gateways_["gateway-1:2"]->get_membership().find_route(make_key(5))->epoch,
+            get_view().find_route(make_key(5))->epoch);
+}
+
+TEST_F(ScaleTest, SlowThreadDoesNotMakeTheOthersOfItsGatewayLookStarved) {
+  start_cluster({.gateway_count = 3, .thread_count = 2, .range_count = 6});
+  for (int index = 0; index < 6; ++index) workload_.keys[make_key(index)].index_bytes = uint64_t{300} << 20;
+  workload_.late_owner_addresses = {"gateway-1:0", "gateway-1:1"};
+  send_delays_["gateway-1:0"] = 20ms;
+  network_.set_extra_delay("gateway-1:0", 20ms);
+  runtime_.run_for(10s);
+  EXPECT_EQ(count_ranges("gateway-1"), 1);
+  EXPECT_FALSE(
+      std::ranges::any_of(read_roots(), [](const auto& root) { return root.owner().address() == "gateway-1:0"; }));
+}
+
+TEST_F(ScaleTest, SilentFailureDomainIsNoCongestion) {
+  start_cluster({.gateway_count = 8, .target_count = 120});
+  for (int index = 0; index < 60; ++index) start_target(fmt::format("rack-{}", index), "rack");
+  runtime_.run_for(5s);
+  ASSERT_EQ(get_status().health(), "ok");
+  partition_nodes("rack-");
+  const auto is_rack_down = [&] {
+    return std::ranges::count(get_view().get_targets() | std::views::values, false, &TargetInfo::is_up) == 60;
+  };
+  EXPECT_TRUE(wait_until(is_rack_down, 3s));
 }
 
 TEST_F(ScaleTest, ProbesDoNotAmplifyControllerOverload) {
