@@ -23,6 +23,7 @@ from suite import (
     overload_rows,
     peer_rows,
     request_rows,
+    socket_rows,
 )
 from suite.results import (
     PEERS,
@@ -76,6 +77,7 @@ ZONESTORE_ROWS: dict[str, Row] = {
     ),
     "wide": fleet_rows.measure_wide_cluster,
     "wide-default-zones": fleet_rows.measure_wide_default_zones,
+    "many-threads": socket_rows.measure_many_threads,
     "file-peak": fleet_rows.measure_file_peak,
     "lone-client": fleet_rows.measure_lone_client,
     "appends": fleet_rows.measure_appends,
