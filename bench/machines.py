@@ -23,7 +23,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from support.cluster import JsonObject
-from support.process import BINARY, REPOSITORY_ROOT
+from support.process import BINARY, REPOSITORY_ROOT, supports_thread_ports
 
 SECRET_KEYS = ("cluster_secret", "access_key_id", "secret_access_key")
 PORTS = {"gateway": (7100, 7011), "target": (7002, 7012), "controller": (7003, 7013)}
@@ -86,6 +86,8 @@ def format_urls(hosts: list[str], port: int, path: str = "") -> str:
 def format_config(layout: Layout, arguments: argparse.Namespace) -> str:
     settings: JsonObject = {"etcd_endpoints": format_urls(layout.etcd_hosts, 2379).split(",")}
     settings |= layout.secrets | {"allow_plaintext": ["cluster", "etcd", "s3"], "gateway.s3_listen": "0.0.0.0:9000"}
+    if supports_thread_ports():
+        settings["gateway.s3_thread_port"] = 9001
     for role in layout.list_local_roles():
         settings |= {
             f"{role}.name": f"{role}-{layout.host}",

@@ -15,6 +15,7 @@ import zlib
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, BinaryIO
+from urllib.parse import urlsplit
 
 import boto3
 from botocore.config import Config
@@ -80,6 +81,32 @@ class GenerationCondition:
         self.generation = http_response.headers.get(GENERATION_HEADER, self.generation)
 
 
+class OwnerRouting:
+    """Sends each append to the address that the previous response named, which saves the cluster a hop.
+
+    A retry goes to the configured endpoint, and an owner that gave no response is not used again.
+    """
+
+    def __init__(self, client: Any) -> None:
+        self.owner: str | None = None
+        self.unanswered_owners: set[str] = set()
+        self.attempted_owner: str | None = None
+        client.meta.events.register("before-sign.s3.PutObject", self.redirect_request)
+        client.meta.events.register("response-received.s3", self.store_owner)
+
+    def redirect_request(self, request: Any, **_: Any) -> None:
+        if self.owner and self.owner not in self.unanswered_owners:
+            request.url = urlsplit(request.url)._replace(netloc=self.owner).geturl()
+            self.attempted_owner = self.owner
+
+    def store_owner(self, response_dict: Any, **_: Any) -> None:
+        if response_dict is None and self.attempted_owner:
+            self.unanswered_owners.add(self.attempted_owner)
+        has_answer = response_dict and response_dict["status_code"] < HTTPStatus.INTERNAL_SERVER_ERROR
+        self.owner = response_dict["headers"].get("x-zonestore-owner") if has_answer else None
+        self.attempted_owner = None
+
+
 def append_bytes(client: Any, bucket: str, key: str, offset: int, body: bytes) -> int:
     """Returns the offset of the next append. Retries never duplicate an append."""
     attempt_count = 0
@@ -103,9 +130,11 @@ def append_bytes(client: Any, bucket: str, key: str, offset: int, body: bytes) -
         time.sleep(random.uniform(0, min(0.25 * 2**attempt_count, 20)))
 
 
-def upload_recording(path: Path, bucket: str, key: str, is_complete: bool) -> int:
+def upload_recording(path: Path, bucket: str, key: str, is_complete: bool, follows_owner: bool = False) -> int:
     client = boto3.client("s3", config=Config(retries={"mode": "standard", "total_max_attempts": MAX_ATTEMPT_COUNT}))
     GenerationCondition(client)
+    if follows_owner:
+        OwnerRouting(client)
     with path.open("rb") as recording:
         head = head_trip(client, bucket, key)
         while True:
@@ -135,9 +164,14 @@ def main() -> None:
     parser.add_argument("bucket")
     parser.add_argument("key")
     parser.add_argument("--final", action="store_true", help="the recording is complete: close the trip")
+    # It saves the gateways a sixth of their traffic (journal/owner-routing.md). It is off by default, because behind a
+    # load balancer the header names a private address. Use it if the vehicle can reach the gateways themselves.
+    parser.add_argument("--follow-owner", action="store_true", help="send appends to the gateway that owns the trip")
     arguments = parser.parse_args()
     try:
-        size = upload_recording(arguments.recording, arguments.bucket, arguments.key, arguments.final)
+        size = upload_recording(
+            arguments.recording, arguments.bucket, arguments.key, arguments.final, arguments.follow_owner
+        )
     except (BotoCoreError, ClientError, OSError) as error:
         raise SystemExit(f"cannot upload {arguments.bucket}/{arguments.key}: {error}") from error
     print(f"{arguments.bucket}/{arguments.key} has {size} bytes")

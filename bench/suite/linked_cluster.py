@@ -14,7 +14,7 @@ from pathlib import Path
 from support.cluster import Cluster, JsonObject, format_flags
 from support.faults import wait_until_healthy
 from support.partitions import enter_network_namespace
-from support.process import BINARY, run_command, run_daemon, wait_until
+from support.process import BINARY, run_command, run_daemon, supports_thread_ports, wait_until
 
 BRIDGE_HOST = "10.200.0.1"
 ETCD_URL = f"http://{BRIDGE_HOST}:2379"
@@ -78,6 +78,8 @@ class LinkedCluster(Cluster):
         """Returns its S3 URL."""
         name, host = f"gateway-{index}", f"10.200.0.{10 + index}"
         settings = {key: shape[key] for key in GATEWAY_SETTINGS if key in shape} | {"s3_listen": f"{host}:9000"}
+        if shape["threads"] > 1 and supports_thread_ports():
+            settings["s3_thread_port"] = 9001
         settings["access_log"] = str(self.directory / "logs" / f"{name}-access.log")
         self.start_server(name, host, settings, self.create_link(index, host))
         return f"http://{host}:9000"

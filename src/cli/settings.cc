@@ -167,6 +167,8 @@ std::vector<SettingDefinition> define_settings(Settings& settings) {
 
       {"gateway", "threads", "Event loops; use one per core", assign_integer(settings.thread_count, 1, 256)},
       {"gateway", "s3_listen", "HOST:PORT for S3 clients", assign_address(settings.s3_listen)},
+      {"gateway", "s3_thread_port", "Thread N also serves S3 on this port plus N, which x-zonestore-owner names",
+       assign_integer(settings.s3_thread_port, 0, UINT16_MAX)},
       {"gateway", "certificate_file", "Enables TLS for S3. SIGHUP reloads it", assign_text(settings.certificate_file)},
       {"gateway", "private_key_file", "The key of the S3 certificate", assign_text(settings.private_key_file)},
       {"gateway", "virtual_host_domain", "Makes BUCKET.DOMAIN address a bucket",

@@ -48,6 +48,9 @@ struct Settings {
   Node gateway = {.listen = "127.0.0.1:7100", .metrics_listen = "127.0.0.1:7011"};
   uint64_t thread_count = 1;
   std::string s3_listen = "127.0.0.1:9000";
+  // It saves an append the hop between threads (journal/owner-routing.md). It is 0, and so off, by default, because
+  // x-zonestore-owner then names ports that a firewall may block. Set it with several threads and owner routing.
+  uint64_t s3_thread_port = 0;
   std::string certificate_file;
   std::string private_key_file;
   std::string virtual_host_domain;

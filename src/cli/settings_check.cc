@@ -59,6 +59,17 @@ Result<void> check_encryption(const Settings& settings, std::string_view role) {
   return check_plaintext("s3", "gateway.s3_listen", settings.s3_listen, "set certificate_file and private_key_file");
 }
 
+Result<void> check_thread_ports(const Settings& settings) {
+  const uint64_t first_port = settings.s3_thread_port;
+  const uint64_t last_port = first_port + settings.thread_count - 1;
+  const uint16_t shared_port = parse_host_port(settings.s3_listen).value_or(HostPort()).port;
+  if (first_port == 0 || (last_port <= UINT16_MAX && (shared_port < first_port || shared_port > last_port))) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "gateway.s3_thread_port={} with threads={} needs the ports up to {}, which must be below 65536 "
+                    "and differ from that of s3_listen={}",
+                    first_port, settings.thread_count, last_port, settings.s3_listen);
+}
+
 Result<void> check_settings(const Settings& settings, std::string_view role) {
   ZS_TRY(check_encryption(settings, role));
   Settings::Node node = get_role_node(settings, role);
@@ -67,6 +78,7 @@ Result<void> check_settings(const Settings& settings, std::string_view role) {
   ZS_TRY(check_tls_files(make_cluster_tls_options(settings, node)));
   if (role == "target" && settings.drives.backend != "zns") ZS_TRY(make_drive_geometry(settings.drives));
   if (role != "gateway") return {};
+  ZS_TRY(check_thread_ports(settings));
   if (!settings.access_key_id.empty() && !settings.secret_access_key.empty()) {
     ZS_TRY(validate_access_key({settings.access_key_id, settings.secret_access_key}));
   }

@@ -10,6 +10,9 @@ namespace zonestore {
 // list. An empty `role` is an administrative command.
 Result<void> check_encryption(const Settings& settings, std::string_view role);
 
+// Fails if the ports from `s3_thread_port` exceed 65535 or include that of `s3_listen`.
+Result<void> check_thread_ports(const Settings& settings);
+
 // Checks what a node of `role` checks at its start, as far as that changes nothing: encryption, the certificate files,
 // the access key and the drive geometry. Settings that flags or the environment may add are not required.
 Result<void> check_settings(const Settings& settings, std::string_view role);

@@ -140,6 +140,7 @@ Task<Result<pb::RegisterNodeResponse>> Membership::send_registration() {
   request.set_address(environment_.transport.get_address());
   request.set_failure_domain(config_.failure_domain);
   request.set_endpoint(config_.endpoint);
+  request.set_first_thread_port(config_.first_thread_port);
   request.set_host_id(config_.host_id);
   request.set_thread_memory_limit_bytes(config_.thread_memory_limit_bytes);
   *request.mutable_software() = get_software_version();

@@ -23,6 +23,7 @@ struct MembershipConfig {
   uint32_t thread_index = 0;
   std::string failure_domain;              // Targets only.
   std::string endpoint;                    // Gateways only: the HOST:PORT that serves S3.
+  uint32_t first_thread_port = 0;          // See NodeRecord.
   std::string host_id;                     // Gateways only. See GatewayConfig.
   uint64_t thread_memory_limit_bytes = 0;  // See pb::NodeRecord.
   std::shared_ptr<ThreadGroup> group;      // Required for a gateway with several threads.

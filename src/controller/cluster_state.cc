@@ -37,6 +37,13 @@ std::vector<uint64_t> find_overlapping_ranges(const ClusterState& state, const p
   return range_ids;
 }
 
+std::string get_thread_endpoint(const pb::NodeRecord& record, uint32_t thread_index) {
+  const std::string& endpoint = record.endpoint();
+  // A controller of 0.3.0 keeps the port of an earlier boot.
+  if (record.first_thread_port() == 0 || record.software_boot_id() != record.boot_id()) return endpoint;
+  return fmt::format("{}:{}", endpoint.substr(0, endpoint.rfind(':')), record.first_thread_port() + thread_index);
+}
+
 pb::MapEntry make_route(const ClusterState& state, const pb::RangeRoot& root) {
   pb::MapEntry entry;
   pb::MapEntry::Route& route = *entry.mutable_route();
@@ -46,7 +53,7 @@ pb::MapEntry make_route(const ClusterState& state, const pb::RangeRoot& root) {
   route.set_owner_address(root.owner().address());
   if (const NodeEntry* node = find_value(state.nodes, root.owner().node_id())) {
     route.set_owner_name(node->record.name());
-    route.set_owner_endpoint(node->record.endpoint());
+    route.set_owner_endpoint(get_thread_endpoint(node->record, root.owner().thread_index()));
     route.set_owner_host_id(node->record.host_id());
   }
   return entry;

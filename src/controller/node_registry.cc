@@ -257,6 +257,7 @@ Task<Result<void>> NodeRegistry::store_registration(uint32_t node_id, pb::Regist
     record.set_previous_failure_domain(record.failure_domain());
   record.set_failure_domain(request.failure_domain());
   record.set_endpoint(request.endpoint());
+  record.set_first_thread_port(request.first_thread_port());
   record.set_host_id(request.host_id());
   *record.mutable_software() = request.software();
   record.set_software_boot_id(request.boot_id());

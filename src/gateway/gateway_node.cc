@@ -22,6 +22,7 @@ struct GatewayNode::Components {
                          .boot_id = config.boot_id,
                          .thread_index = config.thread_index,
                          .endpoint = config.endpoint,
+                         .first_thread_port = config.first_thread_port,
                          .host_id = config.host_id,
                          .thread_memory_limit_bytes = config.index_memory_bytes,
                          .group = config.group}};

@@ -19,7 +19,8 @@ class ThreadGroup;
 
 struct GatewayConfig {
   std::string name;
-  std::string endpoint;  // The HOST:PORT at which clients reach this gateway.
+  std::string endpoint;            // The HOST:PORT at which clients reach this gateway.
+  uint32_t first_thread_port = 0;  // See pb::NodeRecord.
   std::string host_id;   // Equal for gateways that share a kernel, and thus its clocks. Empty if it is unknown.
   uint64_t boot_id = 0;  // Random, not 0, new for each run of the process, and shared by its threads.
   uint32_t thread_index = 0;

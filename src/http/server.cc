@@ -35,12 +35,11 @@ class HttpServerImpl final : public HttpServer {
   HttpServerImpl(EventLoop& loop, HttpServerOptions options, HttpHandler handler)
       : context_{.loop = loop, .options = std::move(options)}, handler_(std::move(handler)) {}
 
-  Result<void> start_listener() {
-    const auto accept = [this](std::unique_ptr<Stream> stream) { scope_.spawn(track_connection(std::move(stream))); };
+  Result<void> start_listeners() {
     const HttpServerOptions& options = context_.options;
-    ZS_ASSIGN(listener_, Listener::listen(context_.loop, options.listen_address, options.reuse_port, accept));
-    listener_->limit_unsent_bytes(kMaxUnsentBytes);
-    address_ = listener_->get_address();
+    ZS_TRY(add_listener(options.listen_address, options.reuse_port));
+    address_ = listeners_.front()->get_address();
+    if (!options.exclusive_address.empty()) ZS_TRY(add_listener(options.exclusive_address, /*reuse_port=*/false));
     return {};
   }
 
@@ -55,7 +54,7 @@ class HttpServerImpl final : public HttpServer {
   }
 
   Task<> drain_connections(Duration timeout) override {
-    listener_.reset();
+    listeners_.clear();
     context_.is_draining = true;
     for (Connection& connection : connections_) {
       if (connection.is_idle) connection.scope.cancel_tasks();
@@ -82,6 +81,14 @@ class HttpServerImpl final : public HttpServer {
                                     &HttpConnectionState::eviction_hook>>;
 
   TimePoint get_deadline(Duration timeout) const { return context_.loop.get_time() + timeout; }
+
+  Result<void> add_listener(const std::string& address, bool reuse_port) {
+    const auto accept = [this](std::unique_ptr<Stream> stream) { scope_.spawn(track_connection(std::move(stream))); };
+    ZS_ASSIGN(auto listener, Listener::listen(context_.loop, address, reuse_port, accept));
+    listener->limit_unsent_bytes(kMaxUnsentBytes);
+    listeners_.push_back(std::move(listener));
+    return {};
+  }
 
   Task<> track_connection(std::unique_ptr<Stream> stream) {
     Connection connection;
@@ -229,7 +236,7 @@ class HttpServerImpl final : public HttpServer {
   StepQueue decoding_queue_{context_.loop};
   StepQueue discard_queue_{context_.loop};
   Condition connection_closed_;
-  std::unique_ptr<Listener> listener_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
   TaskScope scope_;
 };
 
@@ -238,7 +245,7 @@ class HttpServerImpl final : public HttpServer {
 Result<std::unique_ptr<HttpServer>> HttpServer::create(EventLoop& loop, HttpServerOptions options,
                                                        HttpHandler handler) {
   auto server = std::make_unique<HttpServerImpl>(loop, std::move(options), std::move(handler));
-  ZS_TRY(server->start_listener());
+  ZS_TRY(server->start_listeners());
   return server;
 }
 

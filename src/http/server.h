@@ -71,6 +71,8 @@ struct HttpServerOptions {
   std::string listen_address = "127.0.0.1:0";
   // Lets one server per thread share `listen_address`. Connections are spread evenly among them.
   bool reuse_port = false;
+  // If not empty, a second HOST:PORT, all of whose connections this server gets.
+  std::string exclusive_address;
   std::shared_ptr<TlsContext> tls;
 
   // A larger request line plus headers gets status 431.

@@ -76,6 +76,8 @@ def test_configuration_error_names_its_line(tmp_path, text, expected_error):
     [
         ("gateway", '[gateway]\ncertificate_file = "absent.crt"\nprivate_key_file = "absent.key"', "absent.crt"),
         ("target", '[target]\ndrive_size = "1GiB"\nzone_size = "2GiB"', "are not usable"),
+        ("gateway", "[gateway]\nthreads = 2\ns3_thread_port = 8999", "needs the ports up to 9000"),
+        ("gateway", "[gateway]\nthreads = 2\ns3_thread_port = 65535", "needs the ports up to 65536"),
     ],
 )
 def test_check_config_finds_what_would_stop_a_node(tmp_path, role, text, expected_error):

@@ -28,6 +28,7 @@ def test_deployment_page_gives_an_encrypted_cluster(tmp_path):
     with reserve_port_block() as base_port, contextlib.ExitStack() as daemons:
         replacements = {"10.0.": "127.0.", "SECRET": secrets.token_hex(24), '"1TiB"': '"64MiB"', '"256MiB"': '"1MiB"'}
         replacements |= {"/etc/etcd": f"{tmp_path}/tls", "/etc/zonestore": f"{tmp_path}/tls"}
+        replacements["s3_thread_port = 9001"] = f"s3_thread_port = {base_port + 190}"
         for index, port in enumerate(sorted(set(re.findall(r":\d{4}\b", page)))):
             page = re.sub(rf"{port}\b", f":{base_port + 10 * index}", page)
         for text, replacement in replacements.items():
@@ -60,6 +61,8 @@ def test_deployment_page_gives_an_encrypted_cluster(tmp_path):
         client = create_client("https://" + re.search('s3_listen = "(.*)"', text)[1], credentials, verify=ca_file)
         client.create_bucket(Bucket="trips")
         append_object(client, "trips", "trip", 0, b"footage")
+        owner = client.head_object(Bucket="trips", Key="trip")["ResponseMetadata"]["HTTPHeaders"]["x-zonestore-owner"]
+        assert owner == f"127.0.1.3:{base_port + 190}"
         assert read_object(client, "trips", "trip") == b"footage"
         with pytest.raises(requests.ConnectionError):
             requests.get(re.search('"(https:.*?)"', text)[1] + "/version", verify=ca_file, timeout=60)

@@ -44,3 +44,8 @@ def wait_until(predicate: Callable[[], object], description: str, timeout_s: flo
         if time.monotonic() > deadline:
             raise TimeoutError(f"timeout_s={timeout_s} elapsed while waiting until {description}")
         time.sleep(0.05)
+
+
+def supports_thread_ports() -> bool:
+    """Version 0.3.0 refuses a configuration with s3_thread_port."""
+    return "--s3-thread-port" in run_command(BINARY, "gateway", "--help")

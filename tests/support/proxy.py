@@ -12,18 +12,23 @@ from support.ports import is_listening, reserve_port_block
 from support.process import REPOSITORY_ROOT, wait_until
 
 EXAMPLE_ADDRESS = "10.0.1.7:9000"
+EXAMPLE_THREAD_ADDRESS = "10.0.1.7:9001"
+
+# The HOST:PORT of each gateway, and those of its threads.
+Gateways = dict[str, list[str]]
 
 
-def read_documented_blocks(language: str, addresses: list[str], ca_file: Path | None) -> list[str]:
+def read_documented_blocks(language: str, gateways: Gateways, ca_file: Path | None) -> list[str]:
     """Returns the page's code blocks, with TLS only if there is a `ca_file`.
 
-    Each line with EXAMPLE_ADDRESS is repeated for all `addresses`.
+    Each line with EXAMPLE_ADDRESS is repeated for all gateways, or with EXAMPLE_THREAD_ADDRESS for all their threads.
     """
 
     def repeat_line(match: re.Match[str]) -> str:
         return "\n".join(
-            match[0].replace(EXAMPLE_ADDRESS, address).replace("gateway-0", f"gateway-{index}")
-            for index, address in enumerate(addresses)
+            match[0].replace(EXAMPLE_ADDRESS, address).replace(EXAMPLE_THREAD_ADDRESS, thread_address)
+            for address, thread_addresses in gateways.items()
+            for thread_address in (thread_addresses if EXAMPLE_THREAD_ADDRESS in match[0] else [""])
         )
 
     text = (REPOSITORY_ROOT / "docs/deployment.md").read_text()
@@ -35,8 +40,8 @@ def read_documented_blocks(language: str, addresses: list[str], ca_file: Path | 
     return re.findall(rf"```{language}\n(.*?)```", text, re.DOTALL)
 
 
-def configure_nginx(directory: Path, port: int, addresses: list[str], ca_file: Path | None = None) -> list[str]:
-    upstream_block, server_directives = read_documented_blocks("nginx", addresses, ca_file)
+def configure_nginx(directory: Path, port: int, gateways: Gateways, ca_file: Path | None = None) -> list[str]:
+    upstream_block, server_directives = read_documented_blocks("nginx", gateways, ca_file)
     modules = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
     temporary_paths = " ".join(f"{module}_temp_path {directory}/{module};" for module in modules)
     path = directory / "nginx.conf"
@@ -58,8 +63,8 @@ def configure_nginx(directory: Path, port: int, addresses: list[str], ca_file: P
     return ["nginx", "-e", "stderr", "-c", str(path)]
 
 
-def configure_haproxy(directory: Path, port: int, addresses: list[str], ca_file: Path | None = None) -> list[str]:
-    [sections] = read_documented_blocks("haproxy", addresses, ca_file)
+def configure_haproxy(directory: Path, port: int, gateways: Gateways, ca_file: Path | None = None) -> list[str]:
+    [sections] = read_documented_blocks("haproxy", gateways, ca_file)
     path = directory / "haproxy.cfg"
     path.write_text(f"""{sections}
         global
@@ -73,12 +78,14 @@ def configure_haproxy(directory: Path, port: int, addresses: list[str], ca_file:
 
 @contextlib.contextmanager
 def start_proxy(
-    name: str, directory: Path, endpoints: list[str], ca_file: Path | None = None
+    name: str, directory: Path, endpoints: list[str], ca_file: Path | None = None, threads: Gateways | None = None
 ) -> Iterator[tuple[str, subprocess.Popen[bytes]]]:
     """Yields the URL and the process of the proxy `name`, which is "nginx" or "haproxy"."""
     configure_proxy = {"nginx": configure_nginx, "haproxy": configure_haproxy}[name]
     with reserve_port_block() as port:
-        command = configure_proxy(directory, port, [urlsplit(endpoint).netloc for endpoint in endpoints], ca_file)
+        addresses = [urlsplit(endpoint).netloc for endpoint in endpoints]
+        gateways = {address: (threads or {}).get(address, []) for address in addresses}
+        command = configure_proxy(directory, port, gateways, ca_file)
         with subprocess.Popen(command, env={"PATH": f"{os.environ['PATH']}:/usr/sbin"}) as process:
             try:
                 wait_until(lambda: is_listening(port), f"{name} listens on port {port}")

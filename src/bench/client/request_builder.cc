@@ -27,7 +27,7 @@ std::string format_range(const Request& request, uint64_t received_bytes) {
 
 }  // namespace
 
-HttpClientRequest RequestBuilder::build_request(const Request& request, size_t endpoint_index,
+HttpClientRequest RequestBuilder::build_request(const Request& request, std::string_view address,
                                                 uint64_t received_bytes) {
   HttpClientRequest http{.target = fmt::format("/{}/{}", options_.bucket, request.key)};
   RequestSigner::Headers headers;
@@ -61,13 +61,13 @@ HttpClientRequest RequestBuilder::build_request(const Request& request, size_t e
                                 absl::StrReplaceAll(std::string(request.key), {{"/", "%2F"}}));
       break;
   }
-  sign_request(request.signer == nullptr ? signer_ : *request.signer, http, std::move(headers), endpoint_index);
+  sign_request(request.signer == nullptr ? signer_ : *request.signer, http, std::move(headers), address);
   return http;
 }
 
-HttpClientRequest RequestBuilder::build_bucket_request(std::string method, size_t endpoint_index) {
+HttpClientRequest RequestBuilder::build_bucket_request(std::string method, std::string_view address) {
   HttpClientRequest http{.method = std::move(method), .target = "/" + options_.bucket};
-  sign_request(signer_, http, {}, endpoint_index);
+  sign_request(signer_, http, {}, address);
   return http;
 }
 
@@ -82,8 +82,8 @@ std::unique_ptr<RequestSigner> RequestBuilder::create_append_signer(std::string 
 }
 
 void RequestBuilder::sign_request(RequestSigner& signer, HttpClientRequest& http, RequestSigner::Headers headers,
-                                  size_t endpoint_index) {
-  headers.emplace_back("host", options_.endpoints[endpoint_index].address);
+                                  std::string_view address) {
+  headers.emplace_back("host", address);
   const std::string payload_hash = options_.sign_payloads ? hash_payload(http.body) : std::string(kUnsignedPayload);
   signer.sign_request(http.method, http.target, payload_hash, runtime_.get_unix_time_ms() / 1000, headers);
   for (const auto& [name, value] : headers) http.headers.add_header(name, value);

@@ -33,14 +33,14 @@ class RequestBuilder {
       : runtime_(runtime), options_(options), pool_(pool), signer_(options.credentials, options.region) {}
 
   // A GET omits the first `received_bytes` of its range.
-  HttpClientRequest build_request(const Request& request, size_t endpoint_index, uint64_t received_bytes = 0);
-  HttpClientRequest build_bucket_request(std::string method, size_t endpoint_index);
+  HttpClientRequest build_request(const Request& request, std::string_view address, uint64_t received_bytes = 0);
+  HttpClientRequest build_bucket_request(std::string method, std::string_view address);
   // Returns a signer with new credentials that can only append. Requires: ClientOptions has an access key.
   std::unique_ptr<RequestSigner> create_append_signer(std::string prefix) const;
 
  private:
   void sign_request(RequestSigner& signer, HttpClientRequest& http, RequestSigner::Headers headers,
-                    size_t endpoint_index);
+                    std::string_view address);
 
   Runtime& runtime_;
   const ClientOptions& options_;

@@ -35,6 +35,7 @@ Task<Response> S3Client::execute_request(Request request) {
   if (response.is_mutation()) response.length = request.length;
 
   std::optional<size_t> preferred_index = request.owner_index;
+  if (request.connection != nullptr) balancer_.redirect_connection(*request.connection, preferred_index);
   for (int attempt_index = 0;; ++attempt_index) {
     const bool is_pooled = attempt_index > 0 || request.connection == nullptr;
     Connection pooled = is_pooled ? balancer_.acquire_connection(preferred_index) : Connection();
@@ -44,13 +45,13 @@ Task<Response> S3Client::execute_request(Request request) {
     response.end_us = to_microseconds(loop_.get_time());
     response.wait_us = std::max(response.wait_us, response.end_us - response.last_progress_us);
     const size_t endpoint_index = connection.endpoint_index;
+    if (!result) record_failed_attempt(result.error(), connection, response);
     // Closing after each 503 would leave all local ports in TIME_WAIT within seconds of an overload.
     if (is_pooled && (result || has_error(result, ErrorCode::kUnknownOutcome)))
       balancer_.release_connection(std::move(pooled));
     if (result) break;
-    record_failed_attempt(result.error(), endpoint_index, response);
     if (response.wait_us >= to_microseconds(from_seconds(options_.request_timeout_s))) break;
-    preferred_index = endpoint_index + 1;
+    preferred_index = balancer_.get_next_endpoint(endpoint_index);
     co_await loop_.sleep_for(std::min(kBackoffStep * attempt_index, kMaxBackoff));
   }
   recorder_.record_request(request.operation, response, request.scheduled_time.value_or(start), response.first_byte_us);
@@ -64,7 +65,7 @@ Task<Result<void>> S3Client::create_bucket() {
     for (const char* method : {"HEAD", "PUT"}) {
       const auto response = co_await run_with_timeout(
           loop_, from_seconds(options_.request_timeout_s),
-          connection.http->send_request(builder_.build_bucket_request(method, connection.endpoint_index)));
+          connection.http->send_request(builder_.build_bucket_request(method, connection.address)));
       if (!response) {
         last_error = response.error();
         break;
@@ -99,8 +100,7 @@ Task<Result<void>> S3Client::run_attempt(const Request* request, Connection* con
 
 Task<Result<void>> S3Client::exchange_messages(const Request* request, Connection* connection, Response* response) {
   HttpClient& http = *connection->http;
-  ZS_CO_TRY(
-      co_await http.start_request(builder_.build_request(*request, connection->endpoint_index, response->length), 0));
+  ZS_CO_TRY(co_await http.start_request(builder_.build_request(*request, connection->address, response->length), 0));
   ZS_CO_ASSIGN(const HttpHead head, co_await http.read_response_head());
   if (options_.routing == Routing::kOwner) {
     response->owner_index = balancer_.find_endpoint(head.find_header("x-zonestore-owner").value_or(""));
@@ -115,10 +115,10 @@ Duration S3Client::get_attempt_timeout(const Request& request, int attempt_index
                       (1 + attempt_index / 4.0));
 }
 
-void S3Client::record_failed_attempt(const Error& error, size_t endpoint_index, Response& response) {
-  response.last_error = fmt::format("endpoint={}: {}", options_.endpoints[endpoint_index].address, error.message);
+void S3Client::record_failed_attempt(const Error& error, const Connection& connection, Response& response) {
+  response.last_error = fmt::format("endpoint={}: {}", connection.address, error.message);
   if (error.code != ErrorCode::kUnreachable) ++response.abandoned_attempt_count;
-  if (error.code != ErrorCode::kUnknownOutcome) balancer_.report_failure(endpoint_index);
+  if (error.code != ErrorCode::kUnknownOutcome) balancer_.report_failure(connection.endpoint_index);
   recorder_.record_retry(get_retry_cause(error), loop_.get_time());
 }
 

@@ -29,7 +29,7 @@ class S3Client {
   Task<Result<void>> run_attempt(const Request* request, Connection* connection, Response* response, Duration timeout);
   Task<Result<void>> exchange_messages(const Request* request, Connection* connection, Response* response);
   Duration get_attempt_timeout(const Request& request, int attempt_index) const;
-  void record_failed_attempt(const Error& error, size_t endpoint_index, Response& response);
+  void record_failed_attempt(const Error& error, const Connection& connection, Response& response);
 
   EventLoop& loop_;
   const ClientOptions& options_;

@@ -75,7 +75,8 @@ class VehicleWorkload final : public FixedTripWorkload {
       : FixedTripWorkload(context, context.partition.get_share(options.vehicle_count) + 2, options.chunk_bytes),
         options_(options) {
     for (size_t index = 0; index < trips_.size() - 2; ++index) {
-      idle_vehicles_.emplace_back(&trips_[index], context.s3.get_balancer().create_connection(index));
+      idle_vehicles_.emplace_back(&trips_[index], context.s3.get_balancer().create_connection(
+                                                      index % context_.s3.get_balancer().get_configured_count()));
     }
   }
 
@@ -125,7 +126,7 @@ class VehicleWorkload final : public FixedTripWorkload {
   Task<Result<void>> stall_read(Connection connection) {
     constexpr Duration kStallDuration = 60s;
     ZS_CO_TRY(co_await connection.http->start_request(
-        context_.s3.get_builder().build_request({.key = get_stalled_trip().key}, connection.endpoint_index), 0));
+        context_.s3.get_builder().build_request({.key = get_stalled_trip().key}, connection.address), 0));
     ZS_CO_TRY(co_await connection.http->read_response_head());
     co_await context_.runtime.sleep_for(kStallDuration);
     co_return {};
@@ -136,7 +137,7 @@ class VehicleWorkload final : public FixedTripWorkload {
     const TrackedObject& object = trips_.back();
     HttpClientRequest request = context_.s3.get_builder().build_request(
         {.method = Method::kPut, .key = object.key, .content = object.content, .length = options_.chunk_bytes},
-        connection.endpoint_index);
+        connection.address);
     BufferChain body = std::exchange(request.body, {});
     ZS_CO_TRY(co_await connection.http->start_request(std::move(request), body.size()));
     while (!body.empty()) {

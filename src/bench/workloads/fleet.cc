@@ -108,7 +108,8 @@ class FleetWorkload final : public Workload {
     Vehicle& vehicle = vehicles_[vehicle_index];
     vehicle.is_busy = true;
     if (reconnects || (options_.has_vehicle_connections && !vehicle.connection.http))
-      vehicle.connection = context_.s3.get_balancer().create_connection();
+      vehicle.connection =
+          context_.s3.get_balancer().create_connection(vehicle.trip ? vehicle.trip->owner_index : std::nullopt);
     for (uint64_t index = 0; index < chunk_count; ++index) {
       if (!vehicle.trip) start_trip(vehicle_index);
       if (options_.has_vehicle_credentials && !vehicle.signer) {

@@ -21,7 +21,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterShape, gateways, targets,
                                                 zone_size, block_size, backend, replication, coordinators, threads,
                                                 base_port, tls, cluster_tls)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalNode, name, role, pid, data_directory, metrics_url, endpoint,
-                                                address, client_url, status_url)
+                                                address, client_url, status_url, s3_thread_port)
 
 namespace {
 
@@ -80,6 +80,7 @@ toml::table make_node_table(const ClusterDirectory& directory, const LocalNode& 
   if (node.role == "gateway") {
     table.insert("threads", shape.threads);
     table.insert("s3_listen", get_url_address(node.endpoint));
+    if (node.s3_thread_port != 0) table.insert("s3_thread_port", node.s3_thread_port);
     table.insert("virtual_host_domain", "localhost");
     table.insert("access_log", (directory.get_path() / "logs" / (node.name + "-access.log")).string());
     if (shape.tls) {
@@ -180,6 +181,7 @@ Result<void> ClusterDirectory::save_description() const {
     for (const char* field : {"endpoint", "client_url", "status_url"}) {
       if (node[field] == "") node.erase(field);
     }
+    if (node["s3_thread_port"] == 0) node.erase("s3_thread_port");
   }
   return write_private_file(path_ / "cluster.json", description.dump(2) + '\n');
 }
@@ -240,6 +242,10 @@ Result<void> ClusterDirectory::allocate_internal_ports(LocalNode& node) {
   ZS_ASSIGN(node.address, allocate_address(node.role == "gateway" ? shape_.threads : 1));
   ZS_ASSIGN(const std::string metrics_address, allocate_address());
   node.metrics_url = fmt::format("http://{}/metrics", metrics_address);
+  if (node.role == "gateway" && shape_.threads > 1) {
+    node.s3_thread_port = next_port_;
+    ZS_TRY(allocate_address(shape_.threads));
+  }
   if (node.role == "gateway" || node.role == "target") return {};
   ZS_ASSIGN(const std::string address, allocate_address());
   (node.role == "etcd" ? node.client_url : node.status_url) = make_url(shape_.cluster_tls, address);

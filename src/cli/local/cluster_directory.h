@@ -33,10 +33,11 @@ struct LocalNode {
   int pid = 0;
   std::string data_directory;
   std::string metrics_url;
-  std::string endpoint;    // A gateway's S3 URL.
-  std::string address;     // The HOST:PORT for its peers.
-  std::string client_url;  // An etcd member's.
-  std::string status_url;  // A controller's status page.
+  std::string endpoint;         // A gateway's S3 URL.
+  std::string address;          // The HOST:PORT for its peers.
+  std::string client_url;       // An etcd member's.
+  std::string status_url;       // A controller's status page.
+  uint32_t s3_thread_port = 0;  // Of a gateway with several threads.
 
   std::string get_metrics_origin() const { return metrics_url.substr(0, metrics_url.rfind('/')); }
 };
