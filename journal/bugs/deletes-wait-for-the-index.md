@@ -19,6 +19,8 @@ With a second loan it is 6 and 10, so a range needs four zones where the floor p
 
 **Wrong guess.** Some variants of the scenario waited over 120 s. They slow merges down as much as the load, so one merge step exceeded the controller's timeout.
 
+A later change of timing left such a merge pending in the scenario itself, for 17 of 20 seeds. Since 0.4.0 the controller also waits while the owner reports a merge step as the reason.
+
 **Cost.** An owner whose load never ends keeps a range that also lacks zones.
 
 **Test.** `DeleteDuringIndexLoadTest`. The limit of 10 s in `LogSegmentWithoutChunksDelaysItForOnlyOneLoad` is the expected failure.

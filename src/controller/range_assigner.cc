@@ -46,8 +46,9 @@ bool awaits_restarted_thread(const ClusterState& state, const RangeEntry& range)
 // Whether another owner would wait at least as long.
 bool is_stall_excused(const ClusterState& state, const RangeEntry& range) {
   if (awaits_absent_replicas(state, range)) return true;
-  // Freeing a zone needs the whole index, whose load a new owner would start again.
-  if (range.report.is_index_loaded() || range.report.stall_reason() != kZoneShortageReason) return false;
+  // Freeing a zone needs the whole index, whose load and rewrite a new owner would start again.
+  const bool awaits_load = !range.report.is_index_loaded() && range.report.stall_reason() == kZoneShortageReason;
+  if (!awaits_load && range.report.stall_reason() != kIndexRewriteReason) return false;
   const Member* owner = state.find_owner(range);
   return owner != nullptr && !state.has_unreachable_target(*owner) && !owner->lacks_coordinator;
 }

@@ -1,5 +1,7 @@
 #include "range/index_compactor.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/probe.h"
 #include "segment/target_monitor.h"
 
@@ -50,8 +52,11 @@ bool IndexCompactor::is_merge_blocked() const {
 }
 
 Task<Result<bool>> IndexCompactor::rewrite_tables(MergeMode mode, uint64_t free_bytes) {
+  is_rewriting_tables_ = true;
+  const absl::Cleanup end_step = [this] { is_rewriting_tables_ = false; };
   // A step takes at most one zone.
-  return state_.get_index().merge_runs(mode, std::min(free_bytes, services_.targets.get_zone_capacity_bytes()) / 3 * 2);
+  co_return co_await state_.get_index().merge_runs(
+      mode, std::min(free_bytes, services_.targets.get_zone_capacity_bytes()) / 3 * 2);
 }
 
 Task<bool> IndexCompactor::merge_with_borrowed_zone() {

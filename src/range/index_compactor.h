@@ -24,6 +24,7 @@ class IndexCompactor {
   bool needs_full_merge() const;
   // Whether merges have lacked a zone for longer than it takes to return loans and reset dead segments.
   bool is_merge_blocked() const;
+  bool is_rewriting_tables() const { return is_rewriting_tables_; }
 
   // The rest is for a checkpoint that borrows, and requires this permit, which stops maintain_index().
   Task<Semaphore::Permit> lock_tables() { return table_lock_.acquire(); }
@@ -45,6 +46,7 @@ class IndexCompactor {
   CommittedState& state_;
   std::vector<SegmentId> discarded_ids_;
   Semaphore table_lock_{1};
+  bool is_rewriting_tables_ = false;
   Condition run_added_;
   std::optional<TimePoint> merge_refusal_time_;  // Of the first of consecutive steps that got no zone.
 };
