@@ -16,13 +16,10 @@ constexpr Duration kReadExpiryTimeout = 1s;
 }  // namespace
 
 Task<Result<std::vector<BufferChain>>> ReadWindow::read_records(RecordBatch batch) {
+  const BatchPacer::Exemption exemption(runtime_.batch_pacer);
   uint64_t byte_count = 0;
   for (const RecordRead& record : batch.records) byte_count += record.length;
-  if (byte_count <= kMaxUnlimitedReadBytes) return reader_.read_records(std::move(batch));
-  return read_within_window(std::move(batch), byte_count);
-}
-
-Task<Result<std::vector<BufferChain>>> ReadWindow::read_within_window(RecordBatch batch, uint64_t byte_count) {
+  if (byte_count <= kMaxUnlimitedReadBytes) co_return co_await reader_.read_records(std::move(batch));
   Semaphore::Permit lock = co_await admission_lock_.acquire();
   while (count_bytes_in_flight() >= window_bytes_) co_await read_ended_.wait_for(runtime_, kTargetLatency);
   // A window that is mostly unused must not grow, or it would admit any later burst.

@@ -27,7 +27,6 @@ class ReadWindow {
     uint64_t byte_count = 0;
   };
 
-  Task<Result<std::vector<BufferChain>>> read_within_window(RecordBatch batch, uint64_t byte_count);
   uint64_t count_bytes_in_flight() const;
 
   Runtime& runtime_;

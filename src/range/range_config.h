@@ -17,7 +17,7 @@ struct RangeConfig {
   size_t max_tail_segments = 48;
   Duration max_tail_age = 30s;
 
-  // The longest time that a request waits for others to share its round. 0 disables the wait.
+  // The longest time that a request waits for others to share its round, unless the BatchPacer batches.
   Duration max_round_interval = 5ms;
 
   Replication replication = Replication::kRelay;

@@ -70,6 +70,8 @@ class RangeLog {
   int64_t get_confirmation_start_ms() const { return confirmation_start_ms_; }
   Task<Result<void>> wait_for_commit(uint64_t lsn);
   Task<Result<void>> commit_records(std::vector<LogWrite> writes);
+  // The next round does not wait for the BatchPacer's interval.
+  void expedite_round();
   void reject_new_records() { is_accepting_ = false; }
 
   // The read barrier: succeeds only if no later epoch had served when it was called. Errors: kNotOwner, kUnavailable.
@@ -123,6 +125,7 @@ class RangeLog {
   Entry* find_entry(uint64_t lsn) { return lsn <= committed_lsn_ ? nullptr : &entries_[lsn - committed_lsn_ - 1]; }
   Entry& add_entry(LogWrite& write, bool continues);
   void request_round(uint64_t payload_bytes);
+  TimePoint get_send_time() const;
   bool has_unsent_records();
   bool is_round_due(bool has_records) const;
   std::shared_ptr<WritableSegment> select_segment(const Entry& first_entry);

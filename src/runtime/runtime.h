@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "runtime/batch_pacer.h"
 #include "runtime/reference_time.h"
 #include "runtime/scheduler.h"
 
@@ -91,6 +92,7 @@ class Runtime {
   int64_t get_max_unix_time_ms() const { return reference_time.get_upper_bound_ms(get_unix_time_ms(), get_time()); }
 
   ReferenceTime reference_time;
+  BatchPacer batch_pacer;
 };
 
 }  // namespace zonestore

@@ -18,7 +18,9 @@ class RoundPacerTest : public testing::Test {
     }
   }
 
-  Duration get_delay() const { return std::max(pacer.get_send_time(/*max_interval=*/3ms), now) - now; }
+  Duration get_delay(Duration batch_interval = {}) const {
+    return std::max(pacer.get_send_time(/*max_interval=*/3ms, batch_interval), now) - now;
+  }
 
   const TimePoint now = TimePoint(1h);
   RoundPacer pacer;
@@ -43,6 +45,17 @@ TEST_F(RoundPacerTest, DoesNotDelayWhenRoundsAreFast) {
   run_rounds(4, 100us);
   add_requests(1);
   EXPECT_EQ(get_delay(), 0ms);
+}
+
+TEST_F(RoundPacerTest, BatchIntervalDelaysEachRoundWithoutAnUrgentRequest) {
+  run_rounds(1, 100us);
+  add_requests(5);
+  EXPECT_EQ(get_delay(/*batch_interval=*/8ms), 8ms);
+  pacer.mark_urgent();
+  EXPECT_EQ(get_delay(/*batch_interval=*/8ms), 0ms);
+  run_rounds(1, 100us);
+  add_requests(1);
+  EXPECT_EQ(get_delay(/*batch_interval=*/8ms), 8ms);
 }
 
 TEST_F(RoundPacerTest, DoesNotDelayLargePayload) {
