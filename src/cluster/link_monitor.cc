@@ -99,9 +99,13 @@ Task<> LinkMonitor::monitor_link(std::string address) {
     // If many links are in doubt, this thread's own may be overloaded, and probes would add to that.
     const bool is_urgent = now < link.test_end_time + kLinkLifetime || ++round_count < kRequiredFailureCount;
     const size_t slowdown = is_urgent ? 1 : 1 + ((std::min(links_.size(), kMaxSuspectCount) - 1) / kFullRateLinkCount);
-    const TimePoint wake_time = now + get_timing(address).interval * static_cast<int>(slowdown);
-    co_await runtime.sleep_until(wake_time);
-    if (runtime.get_time() > wake_time + kMaxTimerLateness) stall_time_ = runtime.get_time();
+    // A test ends the slowdown at once. The controller would otherwise confirm a failure from the old probes alone.
+    size_t interval_count = 0;
+    do {
+      const TimePoint wake_time = runtime.get_time() + get_timing(address).interval;
+      co_await runtime.sleep_until(wake_time);
+      if (runtime.get_time() > wake_time + kMaxTimerLateness) stall_time_ = runtime.get_time();
+    } while (++interval_count < slowdown && runtime.get_time() >= link.test_end_time);
   }
   probes.cancel_tasks();
   links_.erase(address);
