@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 #include "base/probe.h"
 
@@ -11,6 +12,9 @@ namespace {
 constexpr Duration kFirstHeartbeatTimeout = 200ms;
 // Half of the 10 s in which ranges must serve again.
 constexpr Duration kMassRestartTimeout = 5s;
+// It applies after all gateways were absent, however few the ranges are. A thread that took most of them would need
+// longer for their backlog.
+constexpr Duration kTotalRestartTimeout = 1s;
 constexpr size_t kMaxConcentrationFactor = 4;
 constexpr size_t kSafeRangesPerThread = 16;
 
@@ -106,8 +110,11 @@ LoadModel::Limits OwnerSelection::compute_limits(size_t available_thread_count) 
     ZS_PROBE("controller.gateways_awaited");
     outage_end_time_ = state_.uptime;
   }
+  if (std::exchange(has_no_threads_, available_thread_count == 0) && !has_no_threads_)
+    total_restart_deadline_ = state_.uptime + kTotalRestartTimeout;
   LoadModel::Limits limits{.may_exceed_memory_limit = absent_count == 0};
-  if (outage_end_time_ && state_.uptime - *outage_end_time_ < kMassRestartTimeout)
+  if (available_thread_count > 0 && (state_.uptime < total_restart_deadline_ ||
+                                     (outage_end_time_ && state_.uptime - *outage_end_time_ < kMassRestartTimeout)))
     limits.max_ranges_per_thread = (state_.ranges.size() + thread_count - 1) / thread_count;
   return limits;
 }

@@ -20,6 +20,8 @@ class OwnerSelection {
 
   ClusterState& state_;
   std::optional<Duration> outage_end_time_;  // The uptime at which the first gateway was back.
+  bool has_no_threads_ = false;
+  Duration total_restart_deadline_{};
 };
 
 }  // namespace zonestore
