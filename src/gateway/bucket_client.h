@@ -32,7 +32,6 @@ class BucketClient {
   // See RangeClient::stage_copies(). It sets the key and the bucket generation. Requires: a request has succeeded.
   Task<Result<pb::StageCopiesResponse>> stage_copies(std::string_view object_key, pb::StageCopiesRequest& request);
   bool can_stage_copies() const { return ranges_->can_stage_copies(); }
-  bool is_isolated() const { return ranges_->is_isolated(); }
 
  private:
   template <typename Response, typename Request>

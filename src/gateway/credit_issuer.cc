@@ -1,5 +1,6 @@
 #include "gateway/credit_issuer.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/probe.h"

@@ -1,22 +1,11 @@
 #pragma once
 
-#include <algorithm>
 #include <unordered_map>
 
+#include "protocol/write_grant.h"
 #include "runtime/recent_minimum.h"
 
 namespace zonestore {
-
-// The largest window of an owner thread. Its credits add up to less than twice its window.
-inline constexpr uint64_t kMaxWindowBytes = uint64_t{24} << 20;
-
-// Returns the credit that a request occupies.
-constexpr uint64_t get_request_cost(uint64_t payload_bytes) { return std::max(payload_bytes, uint64_t{16} << 10); }
-
-// Returns how long a request waits behind others before it may be refused, given the time since its first attempt.
-// Refusing at once would let clients that retry without a delay use up the CPU. Each retry transfers its body again, so
-// the limit grows with `age`.
-constexpr Duration get_queue_delay_limit(Duration age) { return std::min<Duration>(200ms + (age / 4), 1s); }
 
 // Decides how many bytes each sender may have in flight to this owner, so that a backlog waits at the senders. There it
 // costs the owner nothing, delays neither GC nor heartbeats, and can be refused with a known outcome.
@@ -43,8 +32,6 @@ class CreditIssuer {
   };
 
   void end_interval(TimePoint now);
-
-  static constexpr uint64_t kInitialWindowBytes = kMaxWindowBytes / 4;
 
   uint64_t window_bytes_ = kInitialWindowBytes;
   TimePoint interval_start_time_;

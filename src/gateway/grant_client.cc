@@ -44,13 +44,13 @@ Task<> GrantClient::poll_grants() {
       if (request != nullptr && request->caller_ != nullptr && request->caller_->is_abandoned())
         next_poll_.add_cancelled_write_ids(write_id);
     }
-    for (const uint64_t write_id : reply->message.dropped_write_ids())
-      deliver_decision(write_id, make_error(ErrorCode::kUnavailable, "its owner has a backlog of writes"));
+    for (const uint64_t write_id : reply->message.refused_write_ids())
+      deliver_decision(write_id, make_error(ErrorCode::kOverloaded, "{}", kOverloadedOwnerReason));
     for (const pb::PollGrantsResponse::Retry& retry : reply->message.retries()) {
       for (auto [entry, end] = requests_.equal_range(retry.write_id()); entry != end; ++entry)
         entry->second->age = static_cast<int64_t>(retry.age_ms()) * 1ms;
     }
-    progress_ = {reply->message.served_count(), reply->message.unavailable_count()};
+    admission_count_ = reply->message.admission_count();
   }
   take_next_poll();
   is_polling_ = false;

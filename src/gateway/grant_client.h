@@ -26,7 +26,7 @@ class GrantClient {
     // Whether the owner has confirmed the receipt of the ticket.
     bool is_queued() const { return client_.reply_count_ > poll_index_; }
 
-    // Errors: kUnavailable.
+    // Errors: kOverloaded, kUnavailable.
     std::optional<Result<void>> decision;
     Condition decided;
     Duration age{};  // Of the first attempt when this one began, once the owner has reported it.
@@ -48,7 +48,8 @@ class GrantClient {
   GrantClient(NodeEnvironment environment, std::string owner_address)
       : environment_(environment), owner_address_(std::move(owner_address)) {}
 
-  const OwnerProgress& get_progress() const { return progress_; }
+  // See pb::PollGrantsResponse.
+  uint64_t get_admission_count() const { return admission_count_; }
   // Whether a responsive owner would have answered the current call by now.
   bool is_reply_late() const { return environment_.runtime.get_time() - poll_time_ > 2 * kMaxGrantPollWait; }
 
@@ -64,7 +65,7 @@ class GrantClient {
   std::multimap<uint64_t, Request*> requests_;  // By write id.
   pb::PollGrantsRequest next_poll_;
   std::vector<TimePoint> ticket_times_;  // Of the tickets in next_poll_.
-  OwnerProgress progress_;
+  uint64_t admission_count_ = 0;
   TimePoint poll_time_;
   uint64_t poll_count_ = 0;
   uint64_t reply_count_ = 0;

@@ -11,8 +11,6 @@ namespace zonestore {
 namespace {
 
 constexpr uint64_t kMaxStagingRequestCount = 4;
-constexpr Duration kPieceTimeout = 10s;
-constexpr Duration kPieceRetryDelay = 20ms;
 // Far below LifecycleConfig::staged_body_timeout. At the minimum rate of a sender, one piece takes over two hours.
 constexpr Duration kBodyRefreshInterval = 30s;
 
@@ -45,9 +43,7 @@ Task<Result<WriteResponse>> ObjectWriter::write_object(this ObjectWriter self) {
     self.is_body_finished_ = true;
     add_chunk_checksums(write);
     if (write.multipart_id == 0) self.set_transfer_time(write);
-    if (write.continues_body()) {
-      response = co_await self.send_piece(write);
-    } else if (Result<void> status = co_await self.client_.try_send_write(self.key_, write, *response)) {
+    if (Result<void> status = co_await self.client_.try_send_write(self.key_, write, *response)) {
       self.client_.bind_to_bucket();
     } else if (has_error(status, ErrorCode::kBucketClosed)) {
       response = co_await self.client_.send_request(self.key_, write);
@@ -128,25 +124,9 @@ Task<Result<void>> ObjectWriter::stage_piece(uint64_t offset, BufferChain payloa
   request.body_offset = offset;
   request.payload = std::move(payload);
   add_chunk_checksums(request);
-  const Result<WriteResponse> response = co_await send_piece(request);
+  const Result<WriteResponse> response = co_await client_.send_request(key_, request);
   if (!response) co_return make_staging_error(response.error());
   co_return {};
-}
-
-// Repeats a refused piece of a staged body, because the client could only repeat the whole body.
-Task<Result<WriteResponse>> ObjectWriter::send_piece(WriteRequest& request) {
-  Runtime& runtime = services_.runtime;
-  const TimePoint deadline = runtime.get_time() + kPieceTimeout;
-  while (true) {
-    Result<WriteResponse> response = co_await client_.send_request(key_, request);
-    // Staging a piece twice stores the same bytes at the same offsets, so the upload can survive a failover.
-    const bool is_repeatable =
-        has_error(response, ErrorCode::kOverloaded) || has_error(response, ErrorCode::kUnavailable) ||
-        (!response && response.error().is_outcome_unknown() && request.step == WriteStep::kStageBody);
-    if (!is_repeatable || client_.is_isolated() || runtime.get_time() >= deadline) co_return response;
-    ZS_PROBE("write.piece_repeated");
-    co_await runtime.sleep_for(kPieceRetryDelay);
-  }
 }
 
 Task<Result<WriteResponse>> ObjectWriter::resolve_outcome(Result<WriteResponse> response) {

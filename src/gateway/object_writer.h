@@ -23,7 +23,6 @@ class ObjectWriter {
   // Stages the whole body.
   Task<Result<void>> stage_copy(ObjectReader& source);
   Task<Result<void>> stage_piece(uint64_t offset, BufferChain payload);
-  Task<Result<WriteResponse>> send_piece(WriteRequest& request);
   // Handles every response but a plain success.
   Task<Result<WriteResponse>> resolve_outcome(Result<WriteResponse> response);
   Task<Result<WriteResponse>> resolve_possible_retry(WriteResponse response);

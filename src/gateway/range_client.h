@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <set>
 #include <unordered_map>
 
@@ -31,7 +29,7 @@ class RangeClient {
         fence_(fence),
         host_id_(std::move(host_id)) {}
 
-  // Follows the range to a new owner. A mutation is sent again only if it provably did not execute.
+  // Follows the range to a new owner. A mutation is sent again only if it provably did not execute, or stages a piece.
   // Errors: kFenced (see Incarnation and late_request_rule.h), kOverloaded (it queued too long for a working owner),
   // and those of the request.
   Task<Result<void>> send_call(RangeCall call, const Caller* caller);
@@ -46,8 +44,6 @@ class RangeClient {
 
   // Returns the owners whose credits have delayed a request since the last call.
   std::set<std::string> take_backlogged_addresses() { return std::exchange(backlogged_addresses_, {}); }
-  // If so, the client should retry on another gateway.
-  bool is_isolated() const { return view_.is_isolated(); }
   // See NodeReport.late_owner_addresses.
   std::set<std::string> take_late_owner_addresses() { return std::exchange(late_owner_addresses_, {}); }
 
@@ -56,7 +52,9 @@ class RangeClient {
 
   struct Lane {
     CreditQueue queue;
-    OwnerProgress progress;  // Of this thread's requests.
+    // Of this thread's requests that have ended.
+    uint64_t served_count = 0;
+    uint64_t unavailable_count = 0;
   };
 
   struct Owner {
@@ -73,6 +71,7 @@ class RangeClient {
     const Caller* caller = nullptr;
     Owner& owner;
     Lane& lane;
+    uint64_t payload_bytes = 0;
     bool needs_grant = false;
     CreditQueue::Ticket ticket;
     MutationFence::PendingMutation pending{};
@@ -84,9 +83,8 @@ class RangeClient {
   Attempt start_attempt(std::string_view key, uint64_t payload_bytes, const Caller* caller, bool has_origin,
                         bool was_queued);
   // Waits for a grant or for credit.
-  // Errors: kOverloaded, only if `may_refuse`; kUnavailable if the key's owner changes or `deadline` passes.
-  Task<Result<void>> wait_for_turn(Attempt& attempt, uint64_t write_id, TimePoint deadline,
-                                   absl::FunctionRef<bool()> may_refuse);
+  // Errors: kOverloaded; kUnavailable if the key's owner changes or `deadline` passes, and those of GrantClient.
+  Task<Result<void>> wait_for_turn(Attempt& attempt, uint64_t write_id, TimePoint deadline, bool may_be_shed);
   // Requires: `call` has succeeded. Errors: kUnknownOutcome.
   Task<Result<void>> correct_date(RangeCall call);
   Result<void> stamp_request(Attempt& attempt, const RangeCall& call);

@@ -33,7 +33,7 @@ RangeHost::RangeHost(SegmentServices& segments, Coordinator& coordinator, Member
       maintenance_(maintenance),
       fence_(fence),
       config_(config),
-      write_queue_(segments.runtime, payload_credits_, maintenance.get_arrival_times()) {
+      write_queue_(maintenance.get_write_queue()) {
   scope_.spawn(stop_superseded_ranges());
 }
 
@@ -46,7 +46,7 @@ void RangeHost::register_handlers(RpcDispatcher& dispatcher) {
                                 });
   }
   dispatcher.register_handler(
-      kPollGrants, [this](pb::PollGrantsRequest request) { return write_queue_.poll_grants(std::move(request)); });
+      kPollGrants, [this](pb::PollGrantsRequest request) { return grants_.poll_grants(std::move(request)); });
   dispatcher.register_handler(kOpenRange, [this](pb::OpenRangeRequest request) -> Task<Result<pb::OpenRangeResponse>> {
     ZS_CO_TRY(open_range(request));
     co_return {};
@@ -82,7 +82,7 @@ void RangeHost::receive_request(RpcMessage message, bool has_origin, RpcResponde
   HostedRequest& hosted = request->hosted.emplace(fence_, received.stamp, received.sender_address, *call);
   hosted.operation.set_callback(Callback::bind_method<&ForwardedRequest::send_reply>(*request));
   forwarded_requests_.push_back(*request.release());
-  start_request(hosted, has_origin);
+  start_request(hosted);
 }
 
 void RangeHost::ForwardedRequest::send_reply() {
@@ -97,34 +97,9 @@ void RangeHost::ForwardedRequest::send_reply() {
   responder.send_reply(encode_forwarded_response(host.finish_request(*hosted), call, has_origin));
 }
 
-void RangeHost::start_request(HostedRequest& request, bool has_origin) {
+void RangeHost::start_request(HostedRequest& request) {
   request.send_time =
       segments_.runtime.get_time() - std::max(fence_.compute_age(request.guard.get_stamp()).value_or(0s), Duration());
-  const RangeCall& call = request.operation.get_call();
-  if (has_origin && call.get_payload_size() > 0) {
-    const auto write = make_write_ticket(get_write_id(call), call.origin.credential_hash, call.get_payload_size());
-    if (!request.queue_entry.emplace(write_queue_, write, /*has_payload=*/true).has_turn()) {
-      request.operation.start_task(start_after_turn(request));
-      return;
-    }
-  }
-  start_in_range(request);
-}
-
-Task<> RangeHost::start_after_turn(HostedRequest& request) {
-  const TimePoint start_time = segments_.runtime.get_time();
-  ZS_CHECK(request.queue_entry.has_value());
-  if (Result<void> turn = co_await request.queue_entry->wait_for_turn(); !turn) {
-    request.queue_entry.reset();
-    request.operation.finish(std::move(turn));
-    co_return;
-  }
-  // The window depends on the latency of the writes within it, not on the backlog before it.
-  request.send_time += segments_.runtime.get_time() - start_time;
-  start_in_range(request);
-}
-
-void RangeHost::start_in_range(HostedRequest& request) {
   request.range = find_range_of_key(request.operation.get_call().get_key());
   if (!request.range) {
     request.operation.finish(make_error(ErrorCode::kNotOwner, "it is being assigned to a gateway"));
@@ -147,15 +122,17 @@ Task<> RangeHost::start_after_recovery(HostedRequest& request) {
 
 Result<ResponseStamp> RangeHost::finish_request(HostedRequest& request) {
   Result<void>& status = request.operation.get_status();
-  if (request.queue_entry)
-    write_queue_.record_outcome(*request.queue_entry, status, request.operation.get_space_wait());
+  const RangeCall& call = request.operation.get_call();
+  const size_t payload_size = call.get_payload_size();
+  // A write that no range has accepted must not keep a part of the window.
+  if (has_error(status, ErrorCode::kNotOwner) && payload_size > 0) write_queue_.remove_grant(get_write_id(call));
   ZS_TRY(std::move(status));
   const ClockReading now = fence_.read_clock();
-  const size_t payload_size = request.operation.get_call().get_payload_size();
   CreditIssuer& credits = payload_size == 0 ? metadata_credits_ : payload_credits_;
-  // Writes that wait for space must queue here, where a retry keeps the position of its first attempt.
-  const Duration latency = now.time - request.send_time - request.operation.get_space_wait();
+  // The window depends on the latency of the writes within it, not on the backlog before it.
+  const Duration latency = now.time - request.send_time - request.operation.get_admission_wait();
   credits.record_response(now.time, get_request_cost(payload_size), latency);
+  write_queue_.set_window_bytes(payload_credits_.get_window_bytes());
   return ResponseStamp{now, credits.issue_credit(now.time, request.guard.get_stamp().incarnation)};
 }
 

@@ -6,8 +6,8 @@
 
 #include "cluster/membership.h"
 #include "gateway/credit_issuer.h"
+#include "gateway/grant_server.h"
 #include "gateway/mutation_fence.h"
-#include "gateway/write_queue.h"
 #include "protocol/forwarding.h"
 #include "range/range.h"
 #include "range/range_operation.h"
@@ -26,7 +26,6 @@ struct HostedRequest {
 
   MutationFence::Guard guard;
   TimePoint send_time;
-  std::optional<WriteQueue::Entry> queue_entry;
   std::shared_ptr<Range> range;
   RangeOperation operation;
 };
@@ -39,10 +38,8 @@ class RangeHost {
   ~RangeHost() { forwarded_requests_.clear_and_dispose(std::default_delete<ForwardedRequest>()); }
 
   void register_handlers(RpcDispatcher& dispatcher);
-  // With `has_origin`, a payload first waits in the WriteQueue. A sender without it knows no grants, and has made the
-  // write wait for credit. Waits briefly for a range that is recovering.
-  // Errors: kNotOwner, those of the queue, and those of the request.
-  void start_request(HostedRequest& request, bool has_origin);
+  // Waits briefly for a range that is recovering. Errors: kNotOwner, and those of the request.
+  void start_request(HostedRequest& request);
   // Call it once, when the request's operation has ended.
   Result<ResponseStamp> finish_request(HostedRequest& request);
   void fill_report(pb::NodeReport& report) const;
@@ -70,8 +67,6 @@ class RangeHost {
   };
 
   void receive_request(RpcMessage message, bool has_origin, RpcResponder responder);
-  Task<> start_after_turn(HostedRequest& request);
-  void start_in_range(HostedRequest& request);
   Task<> start_after_recovery(HostedRequest& request);
   Result<void> open_range(const pb::OpenRangeRequest& request);
   Task<> run_range(std::list<HostedRange>::iterator hosted);
@@ -88,7 +83,8 @@ class RangeHost {
 
   CreditIssuer payload_credits_;
   CreditIssuer metadata_credits_;
-  WriteQueue write_queue_;
+  WriteQueue& write_queue_;
+  GrantServer grants_{segments_.runtime, write_queue_};
   std::list<HostedRange> ranges_;
   // By range id. Recovery assumes that no epoch is opened twice.
   std::map<uint64_t, uint64_t> highest_opened_epochs_;

@@ -66,7 +66,9 @@ Task<Result<pb::StageCopiesResponse>> ChunkCopier::stage_copies(const pb::StageC
   WriteSize size{.metadata_bytes = request.key().size()};
   for (const ChunkMove& move : moves) size.payload_bytes += move.chunk.location.length;
   DeferredSpace space;
-  const auto claim = co_await admission_.admit_write(get_write_id(request.key()), size, /*is_staged=*/true, space);
+  const PendingWrite write{.id = get_write_id(request.key()), .size = size, .is_staged = true, .is_copy = true};
+  WriteWindow::Turn turn;
+  const auto claim = co_await admission_.admit_write(write, space, turn);
   Result<void> copied = claim ? Result<void>() : std::unexpected(claim.error());
   if (moves.empty()) copied = make_error(ErrorCode::kTooLarge, "the first chunk does not fit in a zone");
   if (copied) copied = co_await copy_batch(output.segment, std::move(copy), std::move(batch));

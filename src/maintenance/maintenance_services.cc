@@ -16,7 +16,6 @@ MaintenanceServices::MaintenanceServices(NodeEnvironment environment, SegmentSer
       segments_(segments),
       config_(config),
       space_(segments, config_),
-      throttle_(segments, space_),
       lifecycle_rules_(environment.runtime, environment.coordinator, config.lifecycle.interval) {}
 
 void MaintenanceServices::register_handlers(RpcDispatcher& dispatcher) {
@@ -55,6 +54,12 @@ void MaintenanceServices::apply_directives(const pb::Directives& directives) {
       live_zones[target_id] += zone_count;
   }
   segments_.placement.set_live_zones(std::move(live_zones));
+}
+
+uint64_t MaintenanceServices::get_mean_unclaimed_bytes() const {
+  uint64_t byte_count = 0;
+  for (const RangeMaintenance* maintenance : ranges_) byte_count += maintenance->context_.range.get_unclaimed_bytes();
+  return byte_count / std::max<size_t>(1, ranges_.size());
 }
 
 Result<RangeMaintenance*> MaintenanceServices::find_range(std::string_view key) const {

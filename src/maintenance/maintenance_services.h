@@ -7,7 +7,7 @@
 #include "maintenance/kept_trip_budget.h"
 #include "maintenance/maintenance_config.h"
 #include "maintenance/space_monitor.h"
-#include "maintenance/write_throttle.h"
+#include "maintenance/write_queue.h"
 #include "protocol/maintenance.pb.h"
 #include "range/write_admission.h"
 
@@ -16,7 +16,7 @@ namespace zonestore {
 class RangeMaintenance;
 
 // What the RangeMaintenance objects of one gateway thread share. It outlives them, their ranges and the dispatcher.
-class MaintenanceServices final : public WriteAdmission {
+class MaintenanceServices final : public WriteAdmission, private WriteThrottle::LocalRanges {
  public:
   MaintenanceServices(NodeEnvironment environment, SegmentServices& segments, const MaintenanceConfig& config);
 
@@ -27,11 +27,11 @@ class MaintenanceServices final : public WriteAdmission {
   void fill_report(pb::NodeReport& report) const;
   void apply_directives(const pb::Directives& directives);
 
-  ReadyOrTask<Result<Semaphore::Permit>> admit_write(uint64_t write_id, WriteSize size, bool is_staged,
-                                                     ReservedSpace& space) override {
-    return throttle_.admit_write({write_id, size, is_staged, space, ranges_.size()});
+  ReadyOrTask<Result<Semaphore::Permit>> admit_write(const PendingWrite& write, ReservedSpace& space,
+                                                     WriteWindow::Turn& turn) override {
+    return write_queue_.admit_write(write, space, turn);
   }
-  ArrivalTimes& get_arrival_times() { return throttle_.get_arrival_times(); }
+  WriteQueue& get_write_queue() { return write_queue_; }
   KeepPolicy get_default_keep_policy() override { return {config_.lifecycle.day_length, &kept_trips_}; }
   Result<void> admit_ranges(uint32_t added_count) { return space_.admit_ranges(added_count); }
   LifecycleRuleCache& get_lifecycle_rules() { return lifecycle_rules_; }
@@ -39,6 +39,8 @@ class MaintenanceServices final : public WriteAdmission {
  private:
   friend class RangeMaintenance;
 
+  size_t get_range_count() const override { return ranges_.size(); }
+  uint64_t get_mean_unclaimed_bytes() const override;
   Result<RangeMaintenance*> find_range(std::string_view key) const;
   Task<Result<pb::PollSegmentsResponse>> answer_poll(pb::PollSegmentsRequest request);
 
@@ -46,11 +48,12 @@ class MaintenanceServices final : public WriteAdmission {
   SegmentServices& segments_;
   MaintenanceConfig config_;
   SpaceMonitor space_;
-  WriteThrottle throttle_;
+  WriteThrottle throttle_{segments_, space_, *this};
   KeptTripBudget kept_trips_{environment_.runtime, space_};
   LifecycleRuleCache lifecycle_rules_;
   Condition evacuation_ended_;
   std::vector<RangeMaintenance*> ranges_;  // In construction order.
+  WriteQueue write_queue_{environment_.runtime, throttle_};
 };
 
 }  // namespace zonestore

@@ -22,7 +22,10 @@ struct RequestOrigin {
   bool is_presigned = false;
   bool is_prompt = false;        // It followed that response so soon that its client cannot have timed out.
   bool appears_delayed = false;  // Its signature is not current, or its body was slow.
-  std::array<char, 5> reserved{};
+  // The owner may refuse a write that has queued for get_queue_delay_limit(). Otherwise the gateway holds it, because
+  // it has few requests, the write has waited for a failover, or its body is partly staged.
+  bool may_be_shed = false;
+  std::array<char, 4> reserved{};
 };
 
 }  // namespace zonestore

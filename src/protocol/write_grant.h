@@ -1,13 +1,30 @@
-// How a write waits for its turn at the owner of its key without its payload. See gateway/write_queue.h.
+// How a write waits for its turn at the owner of its key without its payload. See maintenance/write_queue.h.
 #pragma once
 
 #include <xxhash.h>
+
+#include <algorithm>
 
 #include "protocol/range_call.h"
 #include "protocol/write_grant.pb.h"
 #include "rpc/rpc.h"
 
 namespace zonestore {
+
+// Of an owner thread. Its credits add up to less than twice its window.
+inline constexpr uint64_t kMaxWindowBytes = uint64_t{24} << 20;
+inline constexpr uint64_t kInitialWindowBytes = kMaxWindowBytes / 4;
+
+// Returns the credit that a request occupies.
+constexpr uint64_t get_request_cost(uint64_t payload_bytes) { return std::max(payload_bytes, uint64_t{16} << 10); }
+
+// No payload waits longer at its owner before it is executed.
+inline constexpr Duration kMaxQueueDelay = 1s;
+
+// Returns how long a request waits behind others before it may be shed, given the time since its first attempt.
+// Refusing at once would let clients that retry without a delay use up the CPU. Each retry transfers its body again,
+// and younger writes overtake it meanwhile, so the limit grows with `age`.
+constexpr Duration get_queue_delay_limit(Duration age) { return 200ms + (age / 4); }
 
 // A larger body is refused for overload only before it is read. See RangeClient::admit_body().
 inline constexpr uint64_t kMaxUnadmittedBodySize = uint64_t{256} << 10;
@@ -34,26 +51,15 @@ inline pb::WriteTicket make_write_ticket(uint64_t write_id, uint64_t credential_
   return ticket;
 }
 
-// Counts the requests that have ended at an owner.
-struct OwnerProgress {
-  // If not, the owner is failing or recovering, not overloaded.
-  bool is_serving_since(const OwnerProgress& earlier) const {
-    return served_count != earlier.served_count && unavailable_count == earlier.unavailable_count;
-  }
-
-  uint64_t served_count = 0;
-  uint64_t unavailable_count = 0;
-};
-
-// The Error::detail with which a payload leaves the owner's queue without its turn. The write keeps its
-// position, and its next attempt should request a grant. kOverloaded means that the owner was serving other writes.
+// The Error::detail of kUnavailable for a payload that has left the owner's queue without its turn, and is not shed.
+// It keeps its position, and its next attempt should request a grant.
 inline constexpr uint64_t kNoTurnDetail = UINT64_MAX;
 
+inline constexpr const char* kBacklogReason = "its owner has a backlog of requests";
 inline constexpr const char* kOverloadedOwnerReason = "the owner of the key's range is overloaded";
 
 inline bool has_missed_turn(const Error& error) {
-  return error.detail == kNoTurnDetail &&
-         (error.code == ErrorCode::kOverloaded || error.code == ErrorCode::kUnavailable);
+  return error.code == ErrorCode::kUnavailable && error.detail == kNoTurnDetail;
 }
 
 inline constexpr Duration kMaxGrantPollWait = 100ms;

@@ -353,6 +353,8 @@ bool Range::is_referenced(SegmentId segment_id) const {
          parts_->rebuild_guard.is_retained(segment_id);
 }
 
+uint64_t Range::get_unclaimed_bytes() const { return parts_->log_space.get_unclaimed_bytes(); }
+
 bool Range::has_read_lease(SegmentId segment_id) {
   return parts_->state.get_read_leases().is_leased(segment_id, parts_->runtime.get_time());
 }

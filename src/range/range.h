@@ -87,6 +87,8 @@ class Range {
   void request_checkpoint();
   // See Checkpointer::has_index_backlog().
   bool has_index_backlog() const;
+  // See ReservedSpace.
+  uint64_t get_unclaimed_bytes() const;
 
   // Returns the chunk in `record` if the index locates it there. Requires: get_index().has_exact_usage().
   Result<std::optional<LiveChunk>> find_live_chunk(SegmentId segment_id, const pb::RecordHeader& record);

@@ -5,6 +5,7 @@
 #include "protocol/range_call.h"
 #include "range/key_locks.h"
 #include "range/mutation_guard.h"
+#include "range/write_admission.h"
 #include "runtime/task_scope.h"
 
 namespace zonestore {
@@ -29,7 +30,7 @@ class RangeOperation : public ListHook {
 
   // Both require that the operation has ended.
   Result<void>& get_status() { return status_; }
-  Duration get_space_wait() const { return space_wait_; }
+  Duration get_admission_wait() const { return admission_wait_; }
 
   static bool await_ready() { return false; }
   void await_suspend(std::coroutine_handle<> handle) { on_end_ = Callback(handle); }
@@ -50,10 +51,11 @@ class RangeOperation : public ListHook {
   uint64_t last_lsn_ = 0;  // Of the records that it has submitted.
   TimePoint start_time_;
   TimePoint previous_queue_time_;  // No earlier mutation of the key has joined its queue later.
-  Duration space_wait_{};          // For GC to free zones.
+  Duration admission_wait_{};
   Result<void> status_;
   // A refusal matters only if the request turns out to write: a retried append succeeds on a full cluster.
   Result<Semaphore::Permit> admission_;
+  WriteWindow::Turn turn_;
   KeyLocks::Lock lock_;
   TaskScope scope_;
 };

@@ -16,9 +16,9 @@ namespace zonestore {
 // passed the read barrier, so an owner that has been replaced gives none.
 //
 // An append reaches it through ObjectWriter, which reads the body, RangeClient, which finds the owner, and the owner's
-// RangeHost, whose WriteQueue decides the order. Like every mutation, it then takes these steps:
+// RangeHost. Like every mutation, it then takes these steps:
 // 1. start_mutation() waits while a full cluster's index is being compacted.
-// 2. claim_space() waits for GC, and reserves bytes in the log.
+// 2. claim_space() waits for its turn in the WriteQueue, and reserves bytes in the log.
 // 3. confirm_sender() asks the sender whether the client still waits, unless the request is recent.
 // 4. lock_key() waits for the key's earlier mutations.
 // 5. plan_records() validates the request against the committed state. A refusal ends at the read barrier.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "base/result.h"
 #include "range/keep_policy.h"
@@ -27,16 +28,42 @@ class ReservedSpace {
   virtual Task<Result<Semaphore::Permit>> claim_space(WriteSize size, TimePoint deadline) = 0;
 };
 
+// One attempt of a request that adds data.
+struct PendingWrite {
+  uint64_t id = 0;  // See get_write_id().
+  uint64_t credential_hash = 0;
+  WriteSize size;
+  bool is_staged = false;
+  bool may_be_shed = false;  // See RequestOrigin.
+  bool is_copy = false;      // The targets copy its bytes, so they need zones, but no part of the window.
+};
+
+// Limits the payload bytes of the writes in progress.
+class WriteWindow {
+  struct Releaser {
+    void operator()(WriteWindow* window) const { window->release_bytes(byte_count); }
+    uint64_t byte_count;
+  };
+
+ public:
+  // A write's part of the window, until it is destroyed or reset.
+  using Turn = std::unique_ptr<WriteWindow, Releaser>;
+
+  virtual ~WriteWindow() = default;
+
+ private:
+  virtual void release_bytes(uint64_t byte_count) = 0;
+};
+
 // Admits the writes that add data. An LSN is never abandoned, so a write can be refused only before it has one.
 class WriteAdmission {
  public:
   virtual ~WriteAdmission() = default;
 
-  // Paces the write, and returns its claim on `space`. Waits for about a second, or for two if the write is part of a
-  // staged body. A retry with the same `write_id` keeps its position in the queue.
-  // Errors: kNoSpace (the cluster is full), kOverloaded (GC is behind), kUnavailable.
-  virtual ReadyOrTask<Result<Semaphore::Permit>> admit_write(uint64_t write_id, WriteSize size, bool is_staged,
-                                                             ReservedSpace& space) = 0;
+  // Waits for at most a second for the write's turn, which it stores in `turn`, and returns a claim on `space`.
+  // Errors: kNoSpace (the cluster is full), kOverloaded, kUnavailable (see also kNoTurnDetail).
+  virtual ReadyOrTask<Result<Semaphore::Permit>> admit_write(const PendingWrite& write, ReservedSpace& space,
+                                                             WriteWindow::Turn& turn) = 0;
   // For a bucket without a setting.
   virtual KeepPolicy get_default_keep_policy() = 0;
 };

@@ -21,7 +21,7 @@ void FairQueue::serve_next() {
 }
 
 // A flow without entries stays until its credit is positive, so large requests gain nothing by arriving one at a time.
-const FairQueue::Entry* FairQueue::rotate_flows() {
+FairQueue::Entry* FairQueue::rotate_flows() {
   while (!active_flows_.empty()) {
     Flow& flow = *active_flows_.begin();
     if (flow.credit_bytes <= 0) {

@@ -24,7 +24,7 @@ class FairQueue {
 
   void push_entry(uint64_t flow_id, TimePoint arrival_time, Entry& entry);
   // Returns the entry that is next, or null.
-  const Entry* find_next() { return active_flows_.empty() ? nullptr : rotate_flows(); }
+  Entry* find_next() { return active_flows_.empty() ? nullptr : rotate_flows(); }
   // Removes and notifies that entry. Requires: find_next() has just returned it.
   void serve_next();
 
@@ -40,7 +40,7 @@ class FairQueue {
     OrderedSet<Entry> entries;
   };
 
-  const Entry* rotate_flows();
+  Entry* rotate_flows();
 
   OrderedSet<Flow> active_flows_;
   std::unordered_map<uint64_t, Flow> flows_;

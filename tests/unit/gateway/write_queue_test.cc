@@ -1,10 +1,7 @@
-#include "gateway/write_queue.h"
-
 #include <gmock/gmock.h>
 
-#include <deque>
-
-#include "support/manual_runtime.h"
+#include "gateway/grant_server.h"
+#include "support/write_queue_fixture.h"
 
 namespace zonestore {
 namespace {
@@ -12,11 +9,19 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-// Each write fills the window, so they get their grants one at a time.
-class WriteQueueTest : public testing::Test {
+constexpr uint64_t kChunkBytes = 64 << 10;
+
+// The window has room for one write, so they get their grants one at a time.
+class WriteQueueTest : public testing::Test, protected WriteQueueFixture {
  protected:
+  WriteQueueTest() {
+    queue.set_window_bytes(kChunkBytes);
+    runtime.run_for(1s);
+    send_payload(0);
+  }
+
   static pb::WriteTicket make_ticket(uint64_t write_id, uint64_t credential_hash = 0) {
-    return make_write_ticket(write_id, credential_hash, kMaxWindowBytes);
+    return make_write_ticket(write_id, credential_hash, kChunkBytes);
   }
 
   pb::PollGrantsResponse poll_grants(uint64_t sender_id, const std::vector<pb::WriteTicket>& tickets = {},
@@ -25,20 +30,18 @@ class WriteQueueTest : public testing::Test {
     request.set_sender_id(sender_id);
     request.mutable_new_tickets()->Add(tickets.begin(), tickets.end());
     request.mutable_cancelled_write_ids()->Add(cancelled_ids.begin(), cancelled_ids.end());
-    return runtime.run_task(queue.poll_grants(request)).value();
+    return runtime.run_task(server.poll_grants(request)).value();
   }
 
-  // Ends the write in progress, and starts one with the payload of `write_id`.
-  void send_payload(uint64_t write_id) {
-    running.emplace(queue, make_ticket(write_id), /*has_payload=*/true);
-    EXPECT_TRUE(running->has_turn());
+  // Starts a write that needs no wait. It runs until `running` is reset.
+  void send_payload(uint64_t write_id, uint64_t payload_bytes = kChunkBytes) {
+    auto admission = queue.admit_write({.id = write_id, .size{payload_bytes}}, reserved, running);
+    ASSERT_TRUE(admission.is_ready());
+    EXPECT_TRUE(admission.take_value());
   }
 
-  ManualRuntime runtime;
-  CreditIssuer credits;
-  ArrivalTimes arrival_times;
-  WriteQueue queue{runtime, credits, arrival_times};
-  std::optional<WriteQueue::Entry> running{std::in_place, queue, make_ticket(0), /*has_payload=*/true};
+  GrantServer server{runtime, queue};
+  WriteWindow::Turn running;
 };
 
 TEST_F(WriteQueueTest, RetryThroughAnotherSenderKeepsItsPosition) {
@@ -76,19 +79,44 @@ TEST_F(WriteQueueTest, StoppedSenderDelaysOthersForAtMostASecond) {
   EXPECT_THAT(response.granted_write_ids(), ElementsAre(20));
 }
 
-TEST_F(WriteQueueTest, PayloadsBeyondTheBufferAreDroppedAtOnce) {
-  std::deque<WriteQueue::Entry> entries;
-  std::vector<uint64_t> dropped_ids;
+TEST_F(WriteQueueTest, TicketGetsNoGrantUntilGcHasFreedZones) {
+  running.reset();
+  set_zones_above_reserve(0);
+  EXPECT_THAT(poll_grants(/*sender_id=*/1, {make_ticket(10)}).granted_write_ids(), IsEmpty());
+  set_zones_above_reserve(5);
+  EXPECT_THAT(poll_grants(/*sender_id=*/1).granted_write_ids(), ElementsAre(10));
+}
+
+TEST_F(WriteQueueTest, TicketIsRefusedAfterASecondWithoutFreeZones) {
+  running.reset();
+  set_zones_above_reserve(0);
+  const TimePoint start_time = runtime.get_time();
+  pb::PollGrantsResponse response = poll_grants(/*sender_id=*/1, {make_ticket(10)});
+  while (response.refused_write_ids().empty() && runtime.get_time() < start_time + 2s) response = poll_grants(1);
+  EXPECT_THAT(response.refused_write_ids(), ElementsAre(10));
+  EXPECT_NEAR(to_seconds(runtime.get_time() - start_time), to_seconds(kMaxQueueDelay), 0.02);
+}
+
+TEST_F(WriteQueueTest, WriteWithoutAPayloadDoesNotWaitForTheWindow) {
+  poll_grants(/*sender_id=*/1, {make_ticket(10)});
+  WriteWindow::Turn turn;
+  EXPECT_TRUE(queue.admit_write({.id = 20, .size{.metadata_bytes = 100}}, reserved, turn).is_ready());
+}
+
+// Each sender thread of five times production sends one payload without a grant.
+TEST_F(WriteQueueTest, PayloadsAtTheOwnerDoNotGrowWithTheSenderCount) {
+  constexpr uint64_t kSenderCount = 3840;
+  uint64_t dropped_count = 0;
   TaskScope scope;
-  for (const uint64_t write_id : {10, 11, 12}) {
+  for (uint64_t write_id = 1; write_id <= kSenderCount; ++write_id) {
     scope.spawn([&, write_id]() -> Task<> {
-      const Result<void> turn =
-          co_await entries.emplace_back(queue, make_ticket(write_id), /*has_payload=*/true).wait_for_turn();
-      if (!turn && has_missed_turn(turn.error())) dropped_ids.push_back(write_id);
+      WriteWindow::Turn turn;
+      const auto claim = co_await queue.admit_write({.id = write_id, .size{kChunkBytes}}, reserved, turn);
+      if (!claim && has_missed_turn(claim.error())) ++dropped_count;
     });
   }
   runtime.run_for(1ms);
-  EXPECT_THAT(dropped_ids, ElementsAre(12));
+  EXPECT_EQ((kSenderCount - dropped_count) * kChunkBytes, WriteQueue::kMaxWaitingPayloadBytes);
 }
 
 }  // namespace

@@ -2,37 +2,14 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/write_grant.h"
-#include "support/segment_services_fixture.h"
+#include "support/write_queue_fixture.h"
 
 namespace zonestore {
 namespace {
 
-struct FakeSpace final : ReservedSpace {
-  explicit FakeSpace(Runtime& space_runtime) : runtime(space_runtime) {}
-
-  uint64_t get_unclaimed_bytes() const override { return unclaimed_bytes; }
-  Semaphore::Permit try_claim_space(WriteSize) override { return is_exhausted ? nullptr : claims.try_acquire(); }
-  Task<Result<Semaphore::Permit>> claim_space(WriteSize, TimePoint deadline) override {
-    co_await runtime.sleep_until(deadline);
-    co_return make_error(ErrorCode::kNoSpace, "no zone");
-  }
-
-  Runtime& runtime;
-  uint64_t unclaimed_bytes = 0;
-  bool is_exhausted = false;
-  Semaphore claims{UINT64_MAX};
-};
-
-class WriteThrottleTest : public testing::Test, protected SegmentServicesFixture {
+class WriteThrottleTest : public testing::Test, protected WriteQueueFixture {
  protected:
-  static constexpr uint32_t kTargetCount = 6;
-  static constexpr uint32_t kZoneCount = 1000;
-
-  WriteThrottleTest() {
-    for (size_t index = 0; index < kTargetCount; ++index) view.add_target(index, kZoneCount);
-    set_live_percent(85);
-  }
+  WriteThrottleTest() { set_live_percent(85); }
 
   // The rest of the capacity is garbage.
   void set_live_percent(uint64_t live_percent, bool is_provisional = false) {
@@ -46,21 +23,13 @@ class WriteThrottleTest : public testing::Test, protected SegmentServicesFixture
     space.set_cluster_space(cluster);
   }
 
-  // Applies to the first `target_count` targets.
-  void set_zones_above_reserve(uint32_t zone_count, uint32_t target_count = kTargetCount) {
-    for (uint32_t target_id = 1; target_id <= target_count; ++target_id) {
-      TargetInfo& target = view.edit_target(target_id);
-      target.free_zone_count = static_cast<uint32_t>(space.get_watermarks(target).reserve) + zone_count;
-    }
-    runtime.run_for(10ms);
+  Task<Result<Semaphore::Permit>> start_write(std::string_view key, uint64_t payload_bytes = 65536) {
+    WriteWindow::Turn turn;
+    co_return co_await queue.admit_write({.id = get_write_id(key), .size{payload_bytes}}, reserved, turn);
   }
 
   Result<Semaphore::Permit> admit_write(std::string_view key = "key", uint64_t payload_bytes = 65536) {
-    const auto admit = [&]() -> Task<Result<Semaphore::Permit>> {
-      co_return co_await throttle.admit_write(
-          {get_write_id(key), {payload_bytes}, /*is_staged=*/false, reserved, /*range_count=*/1});
-    };
-    return runtime.run_task(admit());
+    return runtime.run_task(start_write(key, payload_bytes));
   }
 
   size_t count_writes_in(Duration duration) {
@@ -70,11 +39,6 @@ class WriteThrottleTest : public testing::Test, protected SegmentServicesFixture
     }
     return write_count;
   }
-
-  FakeSpace reserved{runtime};
-  MaintenanceConfig config;
-  SpaceMonitor space{services, config};
-  WriteThrottle throttle{services, space};
 };
 
 TEST_F(WriteThrottleTest, RateFallsWithFreeZones) {
@@ -200,8 +164,7 @@ TEST_F(WriteThrottleTest, RetryOfRefusedWritePrecedesNewerWrites) {
   TaskScope scope;
   for (const char* key : {"newer", "key", "newest"}) {
     scope.spawn([&, key]() -> Task<> {
-      if (co_await throttle.admit_write({get_write_id(key), {65536}, /*is_staged=*/false, reserved, /*range_count=*/1}))
-        admitted_keys.emplace_back(key);
+      if (co_await start_write(key)) admitted_keys.emplace_back(key);
     });
     runtime.run_for(10ms);
   }

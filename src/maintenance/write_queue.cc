@@ -1,0 +1,188 @@
+#include "maintenance/write_queue.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/probe.h"
+
+namespace zonestore {
+namespace {
+
+constexpr Duration kGrantCheckInterval = 100ms;
+
+uint64_t get_window_cost(const PendingWrite& write) {
+  return write.size.payload_bytes == 0 || write.is_copy ? 0 : get_request_cost(write.size.payload_bytes);
+}
+
+// A credential's writes without a payload do not wait behind its backlog of payloads.
+uint64_t get_flow_id(const PendingWrite& write) {
+  return get_window_cost(write) == 0 ? ~write.credential_hash : write.credential_hash;
+}
+
+std::unexpected<Error> make_no_turn_error() {
+  return std::unexpected(Error{ErrorCode::kUnavailable, kBacklogReason, kNoTurnDetail});
+}
+
+}  // namespace
+
+WriteQueue::Entry::Entry(WriteQueue& queue, const PendingWrite& write, Duration earlier_wait)
+    : queue_(queue), write_(write), start_time_(queue.runtime_.get_time() - earlier_wait) {
+  byte_count = get_request_cost(write.size.payload_bytes);
+  TimePoint& arrival_time = queue.arrival_times_.find_or_add(write.id, queue.runtime_.get_time());
+  arrival_time = std::min(arrival_time, start_time_);
+  if (queue.waiting_.find_next() == nullptr) queue.timer_needed_.notify_all();
+  queue.waiting_.push_entry(get_flow_id(write), arrival_time, *this);
+  queue.start_waiting_entries();
+}
+
+void WriteQueue::Entry::leave_queue() {
+  if (!is_linked()) return;
+  unlink();
+  served.notify_all();
+  queue_.start_waiting_entries();
+}
+
+ReadyOrTask<Result<Semaphore::Permit>> WriteQueue::admit_write(const PendingWrite& write, ReservedSpace& space,
+                                                               Turn& turn) {
+  if (const GrantMap::node_type node = take_grant(write.id)) {
+    Grant& grant = node.mapped();
+    // The ticket of a large body has the size of its first bytes only.
+    turn = take_turn(write);
+    ZS_TRY(grant.refusal);
+    if (write.size.payload_bytes > grant.payload_bytes)
+      throttle_.spend_tokens(write.size.payload_bytes - grant.payload_bytes);
+  } else if (can_start_at_once(write)) {
+    turn = take_turn(write);
+    throttle_.spend_tokens(write.size.payload_bytes);
+  }
+  Semaphore::Permit claim = turn ? space.try_claim_space(write.size) : nullptr;
+  if (!claim) return wait_for_admission(write, space, turn);
+  record_admission(write);
+  return claim;
+}
+
+Task<Result<Semaphore::Permit>> WriteQueue::wait_for_admission(PendingWrite write, ReservedSpace& space, Turn& turn) {
+  const TimePoint deadline = runtime_.get_time() + kMaxQueueDelay;
+  if (!turn) ZS_CO_TRY(co_await wait_with_payload(write, turn));
+  Result<Semaphore::Permit> claim = space.try_claim_space(write.size);
+  if (!*claim) {
+    const TimePoint now = runtime_.get_time();
+    // A reservation takes a round trip.
+    const Duration limit = std::max(throttle_.get_wait_limit(now - arrival_times_.find_or_add(write.id, now)),
+                                    get_queue_delay_limit(/*age=*/0s));
+    claim = co_await space.claim_space(write.size, std::min(deadline, now + limit));
+  }
+  if (has_error(claim, ErrorCode::kNoSpace)) co_return std::unexpected(refuse_write(write));
+  if (claim) record_admission(write);
+  co_return claim;
+}
+
+Task<Result<void>> WriteQueue::wait_with_payload(const PendingWrite& write, Turn& turn) {
+  Entry entry(*this, write);
+  if (entry.is_linked() && waiting_payload_bytes_ + entry.byte_count > kMaxWaitingPayloadBytes) {
+    ZS_PROBE("write_queue.payload_dropped");
+    co_return make_no_turn_error();
+  }
+  waiting_payload_bytes_ += entry.byte_count;
+  const absl::Cleanup release_memory = [&] { waiting_payload_bytes_ -= entry.byte_count; };
+  const uint64_t admission_count = admission_count_;
+  const Duration limit = std::min(
+      write.may_be_shed ? get_queue_delay_limit(entry.start_time_ - entry.time) : Duration::max(), kMaxQueueDelay);
+  if (entry.is_linked()) co_await entry.served.wait_for(runtime_, limit);
+  if (entry.is_linked()) start_waiting_entries();
+  turn = std::move(entry.turn_);
+  if (turn) co_return entry.refusal_;
+  if (token_delay_ > 0s) co_return std::unexpected(refuse_write(write));
+  // An owner that admits no writes is failing or recovering, not overloaded.
+  if (!write.may_be_shed || admission_count_ == admission_count) co_return make_no_turn_error();
+  ZS_PROBE("write_queue.payload_shed");
+  co_return make_error(ErrorCode::kOverloaded, "{}", kOverloadedOwnerReason);
+}
+
+bool WriteQueue::try_add_grant(Entry& ticket) {
+  if (!ticket.turn_ || has_error(ticket.refusal_, ErrorCode::kOverloaded)) return false;
+  grants_.emplace(ticket.write_.id, Grant{.turn = std::move(ticket.turn_),
+                                          .refusal = std::move(ticket.refusal_),
+                                          .payload_bytes = ticket.write_.size.payload_bytes,
+                                          .expiry_time = runtime_.get_time() + kGrantTimeout});
+  return true;
+}
+
+WriteQueue::GrantMap::node_type WriteQueue::take_grant(uint64_t write_id) {
+  const auto grant = grants_.lower_bound(write_id);
+  return grant == grants_.end() || grant->first != write_id ? GrantMap::node_type() : grants_.extract(grant);
+}
+
+bool WriteQueue::can_start_at_once(const PendingWrite& write) {
+  const bool is_next = get_window_cost(write) == 0 ? token_delay_ == 0s : waiting_.find_next() == nullptr;
+  return is_next && has_room_for(write) && throttle_.compute_delay(/*age=*/0s) == 0s;
+}
+
+bool WriteQueue::has_room_for(const PendingWrite& write) const {
+  const uint64_t cost = get_window_cost(write);
+  return cost == 0 || admitted_bytes_ == 0 || admitted_bytes_ + cost <= window_bytes_;
+}
+
+WriteQueue::Turn WriteQueue::take_turn(const PendingWrite& write) {
+  admitted_bytes_ += get_window_cost(write);
+  return {this, {get_window_cost(write)}};
+}
+
+void WriteQueue::release_bytes(uint64_t byte_count) {
+  admitted_bytes_ -= byte_count;
+  start_waiting_entries();
+}
+
+void WriteQueue::start_waiting_entries() {
+  const bool was_delayed = std::exchange(token_delay_, {}) > 0s;
+  while (auto* entry = static_cast<Entry*>(waiting_.find_next())) {
+    if (!has_room_for(entry->write_)) return;
+    const TimePoint now = runtime_.get_time();
+    const Duration age = now - entry->time;
+    if (const Duration delay = throttle_.compute_delay(age); delay == 0s) {
+      throttle_.spend_tokens(entry->write_.size.payload_bytes);
+    } else if (throttle_.must_refuse_write(age, now - entry->start_time_)) {
+      entry->refusal_ = std::unexpected(refuse_write(entry->write_));
+    } else {
+      token_delay_ = delay;
+      if (!was_delayed) timer_needed_.notify_all();
+      return;
+    }
+    entry->turn_ = take_turn(entry->write_);
+    waiting_.serve_next();
+  }
+}
+
+// Tokens accrue and grants expire without any other event.
+Task<> WriteQueue::run_timer() {
+  while (true) {
+    if (waiting_.find_next() == nullptr) co_await timer_needed_.wait();
+    std::erase_if(grants_, [&](const auto& entry) { return entry.second.expiry_time <= runtime_.get_time(); });
+    start_waiting_entries();
+    if (token_delay_ > 0s) throttle_.record_delay(token_delay_);
+    co_await timer_needed_.wait_for(runtime_, token_delay_ > 0s ? token_delay_ : kGrantCheckInterval);
+  }
+}
+
+void WriteQueue::record_admission(const PendingWrite& write) {
+  ++admission_count_;
+  if (write.is_staged) {
+    arrival_times_.charge_bytes(write.id, write.size.payload_bytes, runtime_.get_time());
+  } else {
+    arrival_times_.remove_write(write.id);
+  }
+  if (write.size.payload_bytes > 0) throttle_.record_admission();
+}
+
+Error WriteQueue::refuse_write(const PendingWrite& write) {
+  const TimePoint now = runtime_.get_time();
+  Error error = throttle_.refuse_write(now - arrival_times_.find_or_add(write.id, now));
+  // kNoSpace is final, and a wait for failure domains is no evidence of missing capacity. A repetition of the write
+  // must not inherit the age of either.
+  if (error.code != ErrorCode::kOverloaded) arrival_times_.remove_write(write.id);
+  return error;
+}
+
+}  // namespace zonestore
