@@ -275,7 +275,6 @@ pb::HeartbeatResponse ActiveController::make_response(const Member& member, cons
 pb::Directives ActiveController::make_directives(const Member& member) const {
   pb::Directives directives;
   directives.set_unix_time_ms(summary_.reference_time_ms);
-  directives.set_scrub_id(stale_drive_policy_.get_scrub_id());
   if (state_.coding_policy.version() > 0) *directives.mutable_coding_policy() = state_.coding_policy;
   const NodeEntry& node = state_.nodes.at(member.id.node_id);
   directives.set_are_absent_drives_repaired(node.is_target() && member.report_count > 0 &&
@@ -284,10 +283,11 @@ pb::Directives ActiveController::make_directives(const Member& member) const {
     if (node.is_drive_draining(drive.drive_id())) directives.add_draining_drive_ids(drive.drive_id());
     if (drive.drive_id() != 0 && node.is_drive_removed(drive.drive_id()) && summary_.is_evacuated())
       directives.add_removed_drive_ids(drive.drive_id());
-    if (drive.state() == pb::DRIVE_STATE_STALE && stale_drive_policy_.may_erase_drives() &&
-        get_target_state(state_, member.id.node_id) == pb::TARGET_STATE_UP) {
-      directives.add_released_drive_ids(drive.drive_id());
-    }
+    if (drive.state() != pb::DRIVE_STATE_STALE || get_target_state(state_, member.id.node_id) != pb::TARGET_STATE_UP)
+      continue;
+    const StaleDrivePolicy::Action action = stale_drive_policy_.get_action();
+    if (action == StaleDrivePolicy::Action::kErase) directives.add_released_drive_ids(drive.drive_id());
+    if (action == StaleDrivePolicy::Action::kReadmit) directives.add_readmitted_drive_ids(drive.drive_id());
   }
   return directives;
 }

@@ -27,7 +27,7 @@ enum class Health : uint8_t { kOk, kDegraded, kUnavailable };
 std::string get_drive_remedy(const NodeEntry& node, pb::DriveState state) {
   switch (state) {
     case pb::DRIVE_STATE_STALE:
-      return "Wait: it is erased and used again once no segment needs it. Until then it may hold the only intact copy.";
+      return "Wait: it serves again after the repair, or once its zones are needed. It may hold the only intact copy.";
     case pb::DRIVE_STATE_FOREIGN:
       return "It may hold needed data, and the target's log names its owner. Give the target its previous name, or "
              "return the drive to its owner.";

@@ -8,25 +8,6 @@ namespace {
 
 constexpr Duration kBlockedRepairTimeout = 60s;
 
-// Returns 0 if no drive is stale. A drive becomes stale only when its target starts, so no earlier scrub has this id.
-uint64_t compute_scrub_id(const ClusterState& state) {
-  uint64_t scrub_id = 0;
-  for (const auto& [node_id, node] : state.nodes) {
-    if (std::ranges::count(node.drives, pb::DRIVE_STATE_STALE, &pb::DriveReport::state) > 0)
-      scrub_id = (scrub_id + node.record.boot_id()) | 1;
-  }
-  return scrub_id;
-}
-
-bool is_scrub_complete(const ClusterState& state, uint64_t scrub_id) {
-  return scrub_id != 0 && std::ranges::all_of(state.ranges, [&](const auto& entry) {
-           const RangeEntry& range = entry.second;
-           const Member* owner = state.find_owner(range);
-           return owner != nullptr && range.has_report() && range.report.scrub_id() == scrub_id &&
-                  state.map.has_current_topology(owner->reported_version);
-         });
-}
-
 }  // namespace
 
 void StaleDrivePolicy::record_summary(const ClusterSummary& summary) {
@@ -37,28 +18,29 @@ void StaleDrivePolicy::record_summary(const ClusterSummary& summary) {
     min_under_replicated_count_ = is_count_comparable ? summary.under_replicated_segments : UINT64_MAX;
     repair_progress_time_ = state_.uptime;
   }
-  if (!has_same_topology || !has_sufficient_copies(summary)) insufficient_copies_time_ = state_.uptime;
-  scrub_id_ = !summary.is_fully_replicated() && has_sufficient_copies(summary) ? compute_scrub_id(state_) : 0;
-  has_intact_copies_ = summary.is_fully_replicated() || is_scrub_complete(state_, scrub_id_);
+  const Action action = select_action(summary);
+  if (std::exchange(action_, action) != action || !has_same_topology) action_change_time_ = state_.uptime;
 }
 
-bool StaleDrivePolicy::may_erase_drives() const {
-  return has_intact_copies_ && state_.halt_reason.empty() && state_.map.has_current_topology(summary_version_) &&
-         state_.uptime - insufficient_copies_time_ > state_.config.drive_release_delay;
+StaleDrivePolicy::Action StaleDrivePolicy::get_action() const {
+  const bool is_current = state_.halt_reason.empty() && state_.map.has_current_topology(summary_version_);
+  return is_current && state_.uptime - action_change_time_ > state_.config.drive_release_delay ? action_
+                                                                                               : Action::kKeep;
 }
 
-bool StaleDrivePolicy::has_sufficient_copies(const ClusterSummary& summary) const {
-  if (summary.is_fully_replicated()) return true;
-  if (!summary.has_verified_copies) return false;
-  if (summary.is_fully_readable() && !summary.has_repairable_single_copy &&
-      ((summary.lacks_repair_zones && summary.single_copy_segments == 0) ||
-       lacks_repair_space(make_cluster_space(state_, summary))))
-    return true;
-  if (compute_placeable_space(summary.domain_free_zone_counts) >= 1)
-    return !summary.has_repairable_single_copy && state_.uptime - repair_progress_time_ >= kBlockedRepairTimeout;
+StaleDrivePolicy::Action StaleDrivePolicy::select_action(const ClusterSummary& summary) const {
+  if (summary.is_fully_replicated()) return Action::kErase;
+  if (!summary.has_read_logs) return Action::kKeep;
+  const bool lacks_repair_zones =
+      summary.is_fully_readable() &&
+      (summary.lacks_repair_zones || lacks_repair_space(make_cluster_space(state_, summary)));
+  const bool is_repair_blocked = state_.uptime - repair_progress_time_ >= kBlockedRepairTimeout;
+  // They do not help while a third failure domain is down.
   const bool needs_down_target =
       summary.has_down_target && summary.writable_or_stale_domains.size() < kRequiredFailureDomainCount;
-  return !needs_down_target;
+  const bool are_writes_blocked = compute_placeable_space(summary.domain_free_zone_counts) < 1;
+  const bool is_needed = lacks_repair_zones || (are_writes_blocked ? !needs_down_target : is_repair_blocked);
+  return is_needed ? Action::kReadmit : Action::kKeep;
 }
 
 }  // namespace zonestore

@@ -4,36 +4,32 @@
 
 namespace zonestore {
 
-// Decides when stale drives are erased. That takes evidence from every range that each segment has copies elsewhere:
+// Decides what becomes of stale drives. They are erased once every segment has three verified copies elsewhere.
 //
-//   Repair has ended                                  three verified copies
-//   The other drives have no zones for repair         two
-//   Repair cannot fit, or makes no progress           two, or one if the other drives have no zone for a second
-//   Without those drives no segment can be placed     one
-//
-// With fewer than three, every record of one copy must also have been read since the drives became stale.
-// The timeouts only postpone an erasure.
+// If writes or repair cannot proceed without their zones, they are readmitted with their replicas instead. That needs
+// no evidence about other copies, because nothing is erased: repair and GC then replace and reset their zones one by
+// one, as on any other drive. But every range must know the end of its log without them, so a cluster whose drives are
+// all old copies waits for the originals. The timeouts only postpone a decision.
 class StaleDrivePolicy {
  public:
+  enum class Action : uint8_t { kKeep, kReadmit, kErase };
+
   explicit StaleDrivePolicy(const ClusterState& state) : state_(state) {}
 
   // Call it with each new summary.
   void record_summary(const ClusterSummary& summary);
-  bool may_erase_drives() const;
-  // See pb::Directives.
-  uint64_t get_scrub_id() const { return scrub_id_; }
+  Action get_action() const;
 
  private:
-  bool has_sufficient_copies(const ClusterSummary& summary) const;
+  Action select_action(const ClusterSummary& summary) const;
 
   const ClusterState& state_;
   pb::MapVersion summary_version_;
-  uint64_t scrub_id_ = 0;
-  bool has_intact_copies_ = false;                    // Repair or that scrub has read them.
+  Action action_ = Action::kKeep;
   uint64_t min_under_replicated_count_ = UINT64_MAX;  // In the current topology.
   // Values of ClusterState::uptime.
   Duration repair_progress_time_{};
-  Duration insufficient_copies_time_{};
+  Duration action_change_time_{};
 };
 
 }  // namespace zonestore

@@ -55,11 +55,22 @@ void SegmentReleaser::reset_replicas(std::span<const pb::Replica> replicas) cons
   for (const pb::Replica& replica : replicas) {
     // Orphan collection finds it again once it has been read.
     if (is_excused_replica(context_.range.get_root(), replica.replica_id())) continue;
+    const TargetInfo* target = context_.view.find_target(replica.target_id());
+    if (kept_target_ids_.contains(replica.target_id()) && target != nullptr && replica.boot_id() != target->boot_id)
+      continue;
     *requests[replica.target_id()].add_replicas() = replica;
   }
   for (const auto& [target_id, request] : requests) context_.targets.notify_target(target_id, kResetZone, request);
   thread_local auto& reset_counter = get_counter("zonestore_gc_reset_replicas_total", "Replicas that GC has reset.");
   reset_counter.Increment(static_cast<double>(replicas.size()));
+}
+
+void SegmentReleaser::set_earlier_boots_kept(uint32_t target_id, bool are_kept) {
+  if (are_kept) {
+    kept_target_ids_.insert(target_id);
+  } else {
+    kept_target_ids_.erase(target_id);
+  }
 }
 
 void SegmentReleaser::set_target_ahead(uint32_t target_id, bool is_ahead) {

@@ -26,6 +26,8 @@ class SegmentReleaser {
   void reset_replicas(std::span<const pb::Replica> replicas) const;
   // Resets are blocked while any target has a zone whose root_sequence is ahead of the root, or the cluster is halted.
   void set_target_ahead(uint32_t target_id, bool is_ahead);
+  // While they are kept, no replica that an earlier boot of the target allocated is reset. They become orphans.
+  void set_earlier_boots_kept(uint32_t target_id, bool are_kept);
 
  private:
   bool is_blocked() const { return !ahead_target_ids_.empty() || !context_.view.get_halt_reason().empty(); }
@@ -35,6 +37,7 @@ class SegmentReleaser {
   std::map<SegmentId, TimePoint> partial_reset_times_;  // Of the segments that stay in the table.
   std::set<SegmentId> requested_ids_;
   std::set<uint32_t> ahead_target_ids_;
+  std::set<uint32_t> kept_target_ids_;
   Condition release_requested_;
 };
 

@@ -1,5 +1,8 @@
 #include "maintenance/zone_reconciler.h"
 
+#include <algorithm>
+#include <functional>
+
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/probe.h"
@@ -17,6 +20,7 @@ constexpr size_t kEntriesPerStep = 256;
 constexpr int kConcurrentRequestCount = 8;
 
 struct ExpectedReplica {
+  SegmentId segment_id = 0;
   uint64_t drive_id = 0;
   uint32_t record_limit = 0;
   uint32_t member_index = 0;
@@ -94,8 +98,8 @@ Task<Result<void>> ZoneReconciler::reconcile_target(uint32_t target_id) {
     for (const pb::Replica& replica : segment.replicas()) {
       if (replica.target_id() != target_id || segment.record_limit() == 0 || !context_.range.is_primary(segment))
         continue;
-      expected[replica.replica_id()] = {replica.drive_id(), RedundancyScheme(segment).get_replica_record_limit(),
-                                        replica.member_index()};
+      expected[replica.replica_id()] = {segment.segment_id(), replica.drive_id(),
+                                        RedundancyScheme(segment).get_replica_record_limit(), replica.member_index()};
     }
   });
   pb::ReportZonesRequest request;
@@ -122,17 +126,29 @@ Task<Result<void>> ZoneReconciler::reconcile_target(uint32_t target_id) {
     }
     if ((index + 1) % kEntriesPerStep == 0) co_await context_.runtime.wait_for_step();
   }
+  std::vector<SegmentId> missing_segment_ids;
   for (const auto& [replica_id, missing] : expected) {
-    if (report.healthy_drive_ids.contains(missing.drive_id)) defective_ids.insert(replica_id);
+    if (!report.healthy_drive_ids.contains(missing.drive_id)) continue;
+    defective_ids.insert(replica_id);
+    missing_segment_ids.push_back(missing.segment_id);
   }
   if (state.boot_id != boot_id || state.defective_replica_ids != defective_ids ||
       state.record_limits.size() < record_limits.size()) {
     ++version_;
   }
   state.boot_id = boot_id;
-  if (has_exact_usage) state.reconciled_boot_id = boot_id;
   state.defective_replica_ids = std::move(defective_ids);
   state.record_limits = std::move(record_limits);
+  // On a drive that has rolled back, a dead zone may hold the last copy of chunks that GC moved to a missing replica.
+  const bool may_have_last_copy =
+      std::ranges::any_of(missing_segment_ids, std::bind_front(&ZoneReconciler::lacks_copy, this));
+  releaser_.set_earlier_boots_kept(target_id, may_have_last_copy);
+  if (may_have_last_copy) {
+    ZS_PROBE("orphans.kept");
+    std::erase_if(orphans, [&](const auto& orphan) { return orphan.replica().boot_id() != boot_id; });
+  } else if (has_exact_usage) {
+    state.reconciled_boot_id = boot_id;
+  }
 
   // Either this owner is deposed or etcd was restored from a snapshot. In both cases the table is outdated.
   const bool is_ahead = root_sequence > context_.range.get_root().sequence();
@@ -143,6 +159,17 @@ Task<Result<void>> ZoneReconciler::reconcile_target(uint32_t target_id) {
     co_return {};
   }
   co_return co_await reset_orphans(std::move(orphans));
+}
+
+bool ZoneReconciler::lacks_copy(SegmentId segment_id) const {
+  const pb::Segment* segment = context_.find_segment(segment_id);
+  if (segment == nullptr || !context_.range.is_referenced(segment_id)) return false;
+  RedundancyScheme::CopyCounter counter{RedundancyScheme(*segment)};
+  for (const pb::Replica& replica : segment->replicas()) {
+    if (is_readable(context_.view.get_replica_state(replica)) && is_verified(*segment, replica))
+      counter.add_replica(replica.member_index());
+  }
+  return counter.get_copy_count() == 0;
 }
 
 Task<Result<void>> ZoneReconciler::reset_orphans(std::vector<pb::ReportZonesResponse::Entry> orphans) {

@@ -47,6 +47,8 @@ class ZoneReconciler {
   Task<> request_reports_in_rotation(Duration interval, bool skips_reconciled);
   Task<> serve_requests();
   Task<Result<void>> reconcile_target(uint32_t target_id);
+  // Whether this range needs the segment, and its verified replicas amount to no copy.
+  bool lacks_copy(SegmentId segment_id) const;
   Task<Result<void>> reset_orphans(std::vector<pb::ReportZonesResponse::Entry> orphans);
   bool is_orphan(const pb::ReplicaHeader& header) const;
 

@@ -15,7 +15,6 @@ struct SegmentServices {
   TargetMonitor& targets;
   Placement& placement;
   RecordReader& reader;
-  uint64_t scrub_id = 0;  // See pb::Directives.
 };
 
 }  // namespace zonestore

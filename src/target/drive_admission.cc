@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/log.h"
 #include "base/probe.h"
@@ -16,8 +17,6 @@ namespace {
 
 constexpr int kMaxBootIdCount = 16;
 constexpr int kMaxRebuildIdCount = 16;
-// In DriveMembership::target_drives, it represents the previous drives of a target that has started without any.
-constexpr uint64_t kUnknownDriveId = 0;
 
 uint64_t find_lowest_log_epoch(const DriveInventory& inventory) {
   uint64_t epoch = UINT64_MAX;
@@ -27,33 +26,16 @@ uint64_t find_lowest_log_epoch(const DriveInventory& inventory) {
   return epoch;
 }
 
-void update_target_list(pb::DriveMembership& membership, const pb::TargetList& list) {
-  if (list.version() > membership.target_list().version()) *membership.mutable_target_list() = list;
-}
-
-Task<Result<void>> write_superblock_with_retries(DriveStore& store) {
-  constexpr int kMaxAttemptCount = 64;
-  for (int attempt = 1;; ++attempt) {
-    const Result<void> written = co_await store.get_superblock_log().write_superblock();
-    if (written) co_return {};
-    if (attempt < kMaxAttemptCount) continue;
-    log_warning("cannot write the superblock of drive={}: {}", store.get_name(), written.error().message);
-    co_return written;
-  }
-}
-
-}  // namespace
-
 // One update of the target's pb::DriveGenerations. A drive stores a generation before etcd does, and confirms it
 // afterwards, so a crash at any step makes it look neither stale nor ahead.
-class DriveMounter::Admission {
+class Admission {
  public:
-  explicit Admission(DriveMounter& mounter)
-      : context_(mounter.context_),
-        coordinator_(mounter.coordinator_),
-        node_(mounter.node_),
-        stores_(mounter.stores_),
-        state_(mounter.state_),
+  explicit Admission(const AdmissionContext& context)
+      : context_(context.target),
+        coordinator_(context.coordinator),
+        node_(context.node),
+        stores_(context.stores),
+        state_(context.state),
         attached_drive_count_(stores_.size()) {}
 
   Task<Result<void>> mount_drives() {
@@ -82,6 +64,18 @@ class DriveMounter::Admission {
     co_return co_await add_drives();
   }
 
+  Task<Result<void>> readmit_drive(DriveStore& store) {
+    ZS_CO_TRY(co_await classify_drives([&](const DriveStore& other) { return &other == &store; }));
+    const auto candidate = std::ranges::find(candidates_, &store, &DriveCandidate::store);
+    if (candidate->classification != DriveClassification::kStale || !classifier_.can_be_readmitted(*candidate))
+      co_return {};
+    candidate->classification = DriveClassification::kReadmitted;
+    store.mark_rolled_back(candidate->inventory.replica_zones);
+    ZS_CO_TRY(co_await add_drives());
+    state_.absent_drive_ids.erase(store.get_drive_id());
+    co_return {};
+  }
+
   Task<Result<void>> mount_withheld_drives() {
     ZS_CO_TRY(co_await classify_drives(
         [](const DriveStore& store) { return store.get_state() == pb::DRIVE_STATE_WITHHELD; }));
@@ -101,7 +95,7 @@ class DriveMounter::Admission {
   using Step = Task<Result<void>> (Admission::*)(DriveCandidate&);
 
   // The candidates are the drives that serve, and the others for which `is_selected` holds.
-  Task<Result<void>> classify_drives(bool (*is_selected)(const DriveStore&)) {
+  Task<Result<void>> classify_drives(std::function<bool(const DriveStore&)> is_selected) {
     for (const auto& store : stores_) {
       if (store->is_healthy()) {
         candidates_.push_back({.store = store.get(),
@@ -408,7 +402,9 @@ class DriveMounter::Admission {
   // A drive with data must serve even if it has no zone for the superblock. It then stays listed at its old generation.
   static Task<Result<void>> write_superblock(const DriveCandidate& candidate) {
     const Result<void> written = co_await write_superblock_with_retries(*candidate.store);
-    co_return candidate.classification == DriveClassification::kEmpty ? written : Result<void>();
+    const bool is_required = candidate.classification == DriveClassification::kEmpty ||
+                             candidate.classification == DriveClassification::kReadmitted;
+    co_return is_required ? written : Result<void>();
   }
 
   Task<Result<int64_t>> commit_record() {
@@ -423,8 +419,8 @@ class DriveMounter::Admission {
   TargetContext& context_;
   Coordinator& coordinator_;
   const NodeIdentity& node_;
-  const Stores& stores_;
-  State& state_;
+  const DriveStores& stores_;
+  MountState& state_;
   size_t attached_drive_count_;
   AdmissionRecord record_;
   std::vector<DriveCandidate> candidates_;
@@ -434,167 +430,38 @@ class DriveMounter::Admission {
   bool is_halted_ = false;
 };
 
-pb::DescribeDrivesResponse DriveMounter::describe_drives() const {
-  pb::DescribeDrivesResponse description;
-  description.set_cluster_id(state_.cluster_id);
-  description.mutable_drives()->Add(state_.identified_drives.begin(), state_.identified_drives.end());
-  std::set<std::pair<uint64_t, std::string>> described_lists;
-  for (pb::DescribeDrivesResponse::Drive& drive : *description.mutable_drives()) {
-    for (const auto& store : stores_) {
-      if (store->get_drive_id() != drive.drive_id() || store->get_state() == pb::DRIVE_STATE_FOREIGN) continue;
-      const pb::Superblock& superblock = store->get_superblock_log().get_superblock();
-      const pb::TargetList& list = superblock.membership().target_list();
-      raise_cluster_version(drive, store->get_superblock_log().get_cluster_version());
-      if (described_lists.emplace(get_last_rebuild_id(superblock), list.SerializeAsString()).second)
-        *drive.mutable_target_list() = list;
-    }
-  }
-  std::set<uint64_t> expected_ids;
-  for (const auto& store : stores_) {
-    if (!store->is_healthy()) continue;
-    for (const auto& drive : store->get_superblock_log().get_superblock().membership().target_drives()) {
-      if (drive.drive_id() != store->get_drive_id()) expected_ids.insert(drive.drive_id());
-    }
-  }
-  description.mutable_expected_drive_ids()->Add(expected_ids.begin(), expected_ids.end());
-  description.set_rehearsal(context_.config.rehearsal);
-  for (const auto& store : stores_) {
-    const pb::Superblock& superblock = store->get_superblock_log().get_superblock();
-    if (is_rehearsed_copy(superblock, context_.config.rehearsal))
-      description.add_refused_rehearsals(*superblock.membership().rehearsals().rbegin());
-  }
-  description.set_lacks_drives(!state_.absent_drive_ids.empty());
-  description.set_has_complete_drive_list(state_.has_complete_drive_list);
-  return description;
+}  // namespace
+
+Task<Result<void>> admit_all_drives(AdmissionContext context) { co_return co_await Admission(context).mount_drives(); }
+
+Task<Result<void>> admit_withheld_drives(AdmissionContext context) {
+  co_return co_await Admission(context).mount_withheld_drives();
 }
 
-Task<Result<void>> DriveMounter::mount_drives() {
-  const Semaphore::Permit permit = co_await mutex_.acquire();
-  Admission admission(*this);
-  co_return co_await admission.mount_drives();
+Task<Result<void>> admit_erased_drive(AdmissionContext context, DriveStore& store) {
+  co_return co_await Admission(context).reformat_drive(store);
 }
 
-Task<bool> DriveMounter::can_continue_mounting() {
-  const bool awaits_cluster_id = state_.cluster_id == 0;
-  const Result<CoordinatorEntry> entry = co_await coordinator_.read_key(awaits_cluster_id ? kClusterKey : kHaltKey);
-  co_return entry && (entry->revision != 0) == awaits_cluster_id;
+Task<Result<void>> admit_stale_drive(AdmissionContext context, DriveStore& store) {
+  co_return co_await Admission(context).readmit_drive(store);
 }
 
-Task<Result<void>> DriveMounter::mount_withheld_drives() {
-  const Semaphore::Permit permit = co_await mutex_.acquire();
-  Admission admission(*this);
-  co_return co_await admission.mount_withheld_drives();
+Task<Result<void>> admit_drives_after_rebuild(AdmissionContext context) {
+  co_return co_await Admission(context).store_rebuild_id();
 }
 
-Task<Result<void>> DriveMounter::reformat_drive(DriveStore& store) {
-  const Semaphore::Permit permit = co_await mutex_.acquire();
-  Admission admission(*this);
-  co_return co_await admission.reformat_drive(store);
+void update_target_list(pb::DriveMembership& membership, const pb::TargetList& list) {
+  if (list.version() > membership.target_list().version()) *membership.mutable_target_list() = list;
 }
 
-Task<Result<void>> DriveMounter::store_rebuild_id() {
-  const Semaphore::Permit permit = co_await mutex_.acquire();
-  Admission admission(*this);
-  co_return co_await admission.store_rebuild_id();
-}
-
-Task<Result<void>> DriveMounter::store_target_list(pb::TargetList list) {
-  if (state_.is_halted) co_return make_error(ErrorCode::kUnavailable, "the cluster is halted");
-  for (const auto& store : stores_) {
-    const pb::TargetList& stored = store->get_superblock_log().get_superblock().membership().target_list();
-    if (!store->is_healthy() || stored.version() > list.version() || find_omitted_targets(stored, list).empty())
-      continue;
-    co_return make_error(ErrorCode::kConflict, "target_list_version={} omits targets that drive={} lists",
-                         list.version(), store->get_name());
-  }
-  const auto has_list = [&](const std::unique_ptr<DriveStore>& store) {
-    return store->is_healthy() &&
-           store->get_superblock_log().get_superblock().membership().target_list().version() >= list.version();
-  };
-  // An earlier call may hold the mutex while it waits for a drive that hangs.
-  if (std::ranges::any_of(stores_, has_list)) co_return {};
-  const Semaphore::Permit permit = co_await mutex_.acquire();
-  std::vector<Task<Result<void>>> writes;
-  for (const auto& store : stores_) {
-    if (!store->is_healthy() || has_list(store)) continue;
-    // If it is not written now, the drive's next superblock has it.
-    update_target_list(*store->get_superblock_log().get_next_superblock().mutable_membership(), list);
-    if (store->get_scheduler().get_stall_duration() > Duration::zero()) continue;
-    writes.push_back(
-        run_with_timeout(context_.runtime, context_.config.drive_timeout, write_superblock_with_retries(*store)));
-  }
-  const std::vector<Result<void>> results = co_await when_all(std::move(writes));
-  if (std::ranges::any_of(stores_, has_list)) co_return {};
-  const bool lacks_zone =
-      std::ranges::any_of(results, [](const Result<void>& result) { return has_error(result, ErrorCode::kNoSpace); });
-  co_return make_error(lacks_zone ? ErrorCode::kNoSpace : ErrorCode::kIoError,
-                       "no drive has stored target_list_version={}", list.version());
-}
-
-ClusterVersion DriveMounter::get_stored_version() const {
-  ClusterVersion version;
-  for (const auto& store : stores_) {
-    if (store->is_healthy() || store->get_state() == pb::DRIVE_STATE_WAITING)
-      version = std::max(version, store->get_superblock_log().get_cluster_version());
-  }
-  return version;
-}
-
-Task<> DriveMounter::store_cluster_version(ClusterVersion version) {
-  const auto lacks_version = [&](const std::unique_ptr<DriveStore>& store) {
-    return store->is_healthy() && store->get_superblock_log().get_cluster_version().number < version.number;
-  };
-  if (std::ranges::none_of(stores_, lacks_version)) co_return;
-  const Semaphore::Permit permit = co_await mutex_.acquire();
-  for (const auto& store : stores_) {
-    if (!lacks_version(store) || store->get_scheduler().get_stall_duration() > Duration::zero()) continue;
-    if (!store->get_superblock_log().request_cluster_version(version)) continue;
-    // After an error, the next call repeats the write.
-    std::ignore = co_await run_with_timeout(context_.runtime, context_.config.drive_timeout,
-                                            store->get_superblock_log().write_superblock());
-  }
-}
-
-Task<> DriveMounter::forget_absent_drives() {
-  const Semaphore::Permit permit = co_await mutex_.acquire();
-  co_await update_drive_lists(state_.absent_drive_ids, {});
-  ZS_PROBE("target.absent_drives_forgotten");
-  state_.absent_drive_ids.clear();
-}
-
-Task<> DriveMounter::confirm_new_target() {
-  AdmissionRecord record;
-  if (!co_await record.read_keys(coordinator_, context_.config.name)) co_return;
-  // A rebuild lists targets that have not joined.
-  if (record.cluster_revision != state_.unlisted_cluster_revision || !state_.absent_drive_ids.contains(kUnknownDriveId))
-    state_.unlisted_cluster_revision = 0;
-  if (state_.unlisted_cluster_revision == 0 || record.has_halt_key || !record.has_joined) co_return;
-  const Semaphore::Permit permit = co_await mutex_.acquire();
-  co_await update_drive_lists(std::set{kUnknownDriveId}, {});
-  state_.absent_drive_ids.erase(kUnknownDriveId);
-  state_.unlisted_cluster_revision = 0;
-}
-
-Task<> DriveMounter::set_removed_drives(std::set<uint64_t> drive_ids) {
-  const Semaphore::Permit permit = co_await mutex_.acquire();
-  std::set<uint64_t> added_ids = state_.removed_drive_ids;
-  for (const uint64_t drive_id : drive_ids) added_ids.erase(drive_id);
-  state_.removed_drive_ids.insert(drive_ids.begin(), drive_ids.end());
-  co_await update_drive_lists(drive_ids, std::move(added_ids));
-  state_.removed_drive_ids = std::move(drive_ids);
-}
-
-Task<> DriveMounter::update_drive_lists(std::set<uint64_t> erased_ids, std::set<uint64_t> added_ids) {
-  for (const auto& store : stores_) {
-    if (!store->is_healthy()) continue;
-    auto& drives = *store->get_superblock_log().get_next_superblock().mutable_membership()->mutable_target_drives();
-    const auto is_erased = [&](const auto& drive) { return erased_ids.contains(drive.drive_id()); };
-    // NOLINTNEXTLINE(modernize-use-ranges): not a C++20 range.
-    drives.erase(std::remove_if(drives.begin(), drives.end(), is_erased), drives.end());
-    for (const uint64_t drive_id : added_ids) drives.Add()->set_drive_id(drive_id);
-    // After an error, the drive's next superblock has the change.
-    std::ignore = co_await run_with_timeout(context_.runtime, context_.config.drive_timeout,
-                                            store->get_superblock_log().write_superblock());
+Task<Result<void>> write_superblock_with_retries(DriveStore& store) {
+  constexpr int kMaxAttemptCount = 64;
+  for (int attempt = 1;; ++attempt) {
+    const Result<void> written = co_await store.get_superblock_log().write_superblock();
+    if (written) co_return {};
+    if (attempt < kMaxAttemptCount) continue;
+    log_warning("cannot write the superblock of drive={}: {}", store.get_name(), written.error().message);
+    co_return written;
   }
 }
 

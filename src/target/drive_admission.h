@@ -1,3 +1,4 @@
+// The updates of a target's pb::DriveGenerations. DriveMounter describes each, and runs one at a time.
 #pragma once
 
 #include <map>
@@ -11,80 +12,46 @@
 
 namespace zonestore {
 
-// Decides which drives a target may believe. See "Drive identity" in docs/on-disk-format.md.
-//
-// Errors are those of the coordinator, and each call may then be repeated. Calls may overlap.
-class DriveMounter {
- public:
-  using Stores = std::vector<std::unique_ptr<DriveStore>>;
+// In DriveMembership::target_drives, it represents the previous drives of a target that has started without any.
+inline constexpr uint64_t kUnknownDriveId = 0;
 
-  struct State {
-    uint64_t cluster_id = 0;  // It is set once, when etcd has one.
-    bool has_registered_without_cluster = false;
-    // Until mount_drives() has completed in a cluster that is not halted, no drive may be given a record.
-    bool is_halted = true;
-    int64_t replacements_revision = 0;  // Of the DriveReplacements that withheld drives, if any.
-    // The drives that etcd lists and that may yet return, with a detail such as kDriveFailedDetail.
-    std::map<uint64_t, uint64_t> missing_drives;
-    // The drives that have not served since the target started, and may hold replicas that are not yet repaired.
-    std::set<uint64_t> absent_drive_ids;
-    // See pb::DriveGenerations. It is 0 once confirm_new_target() has nothing left to do.
-    int64_t unlisted_cluster_revision = 0;
-    // The drives that the superblocks may omit although they have served since the start. They must get no replica.
-    std::set<uint64_t> removed_drive_ids;
-    std::map<const DriveStore*, uint64_t> lowest_log_epochs;  // See DriveCandidate.
-    bool has_complete_drive_list = false;                     // See DescribeDrivesResponse.
-    std::vector<pb::DescribeDrivesResponse::Drive> identified_drives;
-  };
+using DriveStores = std::vector<std::unique_ptr<DriveStore>>;
 
-  // Each of `stores` is initially in DRIVE_STATE_WAITING.
-  DriveMounter(TargetContext& context, Coordinator& coordinator, const NodeIdentity& node, const Stores& stores)
-      : context_(context), coordinator_(coordinator), node_(node), stores_(stores) {}
-
-  const State& get_state() const { return state_; }
-  pb::DescribeDrivesResponse describe_drives() const;
-
-  // Does as much as etcd's state allows:
-  // - Without a cluster id, it only reads the drives.
-  // - In a halt, the drives of that cluster serve reads, and neither they nor etcd get a new generation.
-  // - Otherwise it also formats empty drives, and advances the generation on the drives and in etcd.
-  // It creates kHaltKey if the drives are ahead of etcd.
-  Task<Result<void>> mount_drives();
-  // Whether etcd now allows mount_drives() to do more than it last did.
-  Task<bool> can_continue_mounting();
-
-  Task<Result<void>> mount_withheld_drives();
-  // Erases a stale drive and makes it serve under a new id.
-  Task<Result<void>> reformat_drive(DriveStore& store);
-  // Gives the serving drives a new generation if they lack the id of etcd's last rebuild. It fails during a halt.
-  Task<Result<void>> store_rebuild_id();
-  // See pb::StoreTargetListRequest. Errors: kUnavailable during a halt; kNoSpace or kIoError if no drive stores it;
-  // kConflict if `list` would replace one from which it does not descend.
-  Task<Result<void>> store_target_list(pb::TargetList list);
-  // The highest version in the superblocks of the drives that serve, or that await a rebuild.
-  ClusterVersion get_stored_version() const;
-  // Gives `version` to each serving drive that lacks it and has a free zone.
-  Task<> store_cluster_version(ClusterVersion version);
-  // Requires: no segment needs a replica on the drives of State::absent_drive_ids.
-  Task<> forget_absent_drives();
-  // A target that etcd does not know may be new, or unmounted and newer than a restored snapshot. It is new if it
-  // joins, because the drives of the earlier targets would otherwise halt the cluster. It then lacks no previous drive.
-  Task<> confirm_new_target();
-  // Omits exactly these drives from the superblocks. Requires: no segment needs a replica on them.
-  Task<> set_removed_drives(std::set<uint64_t> drive_ids);
-
- private:
-  class Admission;
-
-  // Requires: the caller holds `mutex_`.
-  Task<> update_drive_lists(std::set<uint64_t> erased_ids, std::set<uint64_t> added_ids);
-
-  TargetContext& context_;
-  Coordinator& coordinator_;
-  const NodeIdentity& node_;
-  const Stores& stores_;
-  State state_;
-  Semaphore mutex_{1};
+struct MountState {
+  uint64_t cluster_id = 0;  // It is set once, when etcd has one.
+  bool has_registered_without_cluster = false;
+  // Until mount_drives() has completed in a cluster that is not halted, no drive may be given a record.
+  bool is_halted = true;
+  int64_t replacements_revision = 0;  // Of the DriveReplacements that withheld drives, if any.
+  // The drives that etcd lists and that may yet return, with a detail such as kDriveFailedDetail.
+  std::map<uint64_t, uint64_t> missing_drives;
+  // The drives that have not served since the target started, and may hold replicas that are not yet repaired.
+  std::set<uint64_t> absent_drive_ids;
+  // See pb::DriveGenerations. It is 0 once confirm_new_target() has nothing left to do.
+  int64_t unlisted_cluster_revision = 0;
+  // The drives that the superblocks may omit although they have served since the start. They must get no replica.
+  std::set<uint64_t> removed_drive_ids;
+  std::map<const DriveStore*, uint64_t> lowest_log_epochs;  // See DriveCandidate.
+  bool has_complete_drive_list = false;                     // See DescribeDrivesResponse.
+  std::vector<pb::DescribeDrivesResponse::Drive> identified_drives;
 };
+
+struct AdmissionContext {
+  TargetContext& target;
+  Coordinator& coordinator;
+  const NodeIdentity& node;
+  const DriveStores& stores;
+  MountState& state;
+};
+
+Task<Result<void>> admit_all_drives(AdmissionContext context);
+Task<Result<void>> admit_withheld_drives(AdmissionContext context);
+Task<Result<void>> admit_erased_drive(AdmissionContext context, DriveStore& store);
+Task<Result<void>> admit_stale_drive(AdmissionContext context, DriveStore& store);
+Task<Result<void>> admit_drives_after_rebuild(AdmissionContext context);
+
+// Keeps the newer list.
+void update_target_list(pb::DriveMembership& membership, const pb::TargetList& list);
+Task<Result<void>> write_superblock_with_retries(DriveStore& store);
 
 }  // namespace zonestore

@@ -19,6 +19,7 @@ enum class DriveClassification : uint8_t {
   kAhead,
   kServing,  // An earlier call has mounted it.
   kStale,
+  kReadmitted,  // It is stale, and the controller lets it serve.
   kForeign,
   kWithheld
 };
@@ -33,7 +34,8 @@ struct DriveCandidate {
   bool is_accepted() const {
     return store->get_scheduler().get_status() &&
            (classification == DriveClassification::kEmpty || classification == DriveClassification::kCurrent ||
-            classification == DriveClassification::kAhead || classification == DriveClassification::kServing);
+            classification == DriveClassification::kAhead || classification == DriveClassification::kServing ||
+            classification == DriveClassification::kReadmitted);
   }
 
   uint64_t get_cluster_id() const {
@@ -66,11 +68,15 @@ class DriveClassifier {
   bool has_own_name(const DriveCandidate& candidate) const;
   bool is_of_cluster(const DriveCandidate& candidate) const;
   DriveClassification classify_drive(const DriveCandidate& candidate) const;
+  // Whether a stale drive would be current if it were not behind.
+  bool can_be_readmitted(const DriveCandidate& candidate) const {
+    return !is_ahead(candidate.inventory.superblock) && !is_excluded_by_rebuild(candidate);
+  }
   // Also refuses a drive that must not serve, and marks a stale one in the AdmissionRecord.
   void apply_classification(DriveCandidate& candidate, DriveClassification classification);
   // Empty unless an applied classification shows that etcd is older than the drives.
   const std::string& get_halt_reason() const { return halt_reason_; }
-  // See DriveMounter::State::missing_drives.
+  // See MountState::missing_drives.
   std::map<uint64_t, uint64_t> list_missing_drives(size_t attached_drive_count) const;
 
  private:

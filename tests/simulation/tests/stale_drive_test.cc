@@ -1,12 +1,10 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/runner/coordinator_loss.h"
 #include "simulation/tests/scenario_fixture.h"
 
 namespace zonestore::simulation {
 namespace {
 
-// Of four targets, one is destroyed and one returns with a stale drive, so no write commits until that is erased.
+// Of four targets, one is destroyed and one returns with a stale drive, so no write commits until that serves.
 class StaleDriveTest : public ScenarioTest {
  protected:
   explicit StaleDriveTest(uint32_t target_count = 4)
@@ -29,6 +27,25 @@ class StaleDriveTest : public ScenarioTest {
     SimulatedMedia& drive = stale_target.drives.front();
     durability.replace_drive(drive, [&] { drive.restore_snapshot(images.at(&stale_target)); });
     stale_target.process.start_process();
+  }
+
+  void expect_no_erasure_within(Duration duration) {
+    simulator.on_probe = [](Process&, std::string_view name) { EXPECT_NE(name, "target.stale_drive_released"); };
+    simulator.run_for(duration);
+    simulator.on_probe = nullptr;
+  }
+
+  // The trip's last copy is in the image of `target`. GC may have moved the trip since, and it is then unreadable.
+  void expect_trip_on_drive(const Node& target) {
+    if (run_task(client.get_object(trip, {}, {})).observation.bytes.size() == trip_size) return;
+    const SimulatedMedia::Snapshot& image = images.at(&target);
+    for (ZoneId zone_id = 0; zone_id < image.zones.size(); ++zone_id) {
+      if (image.table.get_written_bytes(zone_id) < kChunkSize) continue;
+      const auto& writes = target.drives.front().get_state().zones[zone_id].writes;
+      ASSERT_GE(writes.size(), image.zones[zone_id].writes.size()) << "zone_id=" << zone_id;
+      EXPECT_TRUE(writes.front().data.view() == image.zones[zone_id].writes.front().data.view())
+          << "zone_id=" << zone_id;
+    }
   }
 
   void expect_deletion_within(Duration timeout) {
@@ -116,18 +133,14 @@ TEST_F(StaleDriveTest, DamagedBackingReplicaDoesNotPermitErasure) {
   fail_targets(*holders[1], *holders[2]);
   damage_large_zones(*holders[0]);
   holders[0]->process.start_process();
-  simulator.run_for(90s);
-  EXPECT_EQ(holders[2]->get_reported_state(holders[2]->drives.front()), pb::DRIVE_STATE_STALE);
+  expect_no_erasure_within(90s);
 
   get_gateway(/*is_owner=*/true).process.crash_process();
-  simulator.run_for(90s);
-  EXPECT_EQ(holders[2]->get_reported_state(holders[2]->drives.front()), pb::DRIVE_STATE_STALE);
+  expect_no_erasure_within(90s);
 }
 
-using DamagedDeadRecordKnownIssueTest = StaleDriveTest;
-
-// An expected failure: journal/bugs/dead-record-keeps-a-stale-drive.md
-TEST_F(DamagedDeadRecordKnownIssueTest, KeepsTheStaleDrive) {
+// journal/bugs/dead-record-keeps-a-stale-drive.md
+TEST_F(StaleDriveTest, DamagedDeadRecordDoesNotKeepTheDriveStale) {
   put_object("filler", kChunkSize / 16);
   append_chunks(3);
   EXPECT_EQ(delete_object("filler").outcome, Outcome::kSucceeded);
@@ -143,13 +156,21 @@ TEST_F(DamagedDeadRecordKnownIssueTest, KeepsTheStaleDrive) {
   simulator.run_for(90s);
   expect_complete_trip();
   const auto drive_state = holders[2]->get_reported_state(holders[2]->drives.front());
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(drive_state, pb::DRIVE_STATE_STALE), "drive_state");
-
-  // The runbook's remedy.
-  destroy_target(*holders[2]);
-  holders[2]->process.start_process();
-  simulator.run_for(10s);
+  EXPECT_NE(drive_state, pb::DRIVE_STATE_STALE);
   put_object("new", 1);
+  expect_complete_trip();
+}
+
+TEST_F(StaleDriveTest, ReadmittedDriveSuppliesTheLastIntactCopy) {
+  append_chunks(3);
+  const std::vector<Node*> holders = locate_trip();
+  holders[2]->process.crash_process();
+  images.at(holders[2]) = holders[2]->drives.front().take_snapshot();
+  holders[2]->process.start_process();
+  simulator.run_for(60s);
+  damage_large_zones(*holders[0]);
+  fail_targets(*holders[1], *holders[2]);
+  expect_no_erasure_within(10s);
   expect_complete_trip();
 }
 
@@ -203,8 +224,7 @@ class UndiscoveredDamageTest : public StaleDriveOwnerTest {
     }
     if (GetParam()) get_gateway(/*is_owner=*/true).process.crash_process();
     fail_targets(*holders[1], *holders[2]);
-    simulator.run_for(90s);
-    EXPECT_EQ(holders[2]->get_reported_state(holders[2]->drives.front()), pb::DRIVE_STATE_STALE);
+    expect_no_erasure_within(90s);
   }
 };
 
@@ -277,9 +297,9 @@ class UndetectedRollbackTest : public StaleDriveOwnerTest {
   void expect_stale_drive_kept(const std::vector<Node*>& holders) {
     if (GetParam()) get_gateway(/*is_owner=*/true).process.crash_process();
     fail_all_holders(holders);
-    simulator.run_for(90s);
+    expect_no_erasure_within(90s);
     ASSERT_EQ(holders[0]->get_reported_state(holders[0]->drives.front()), pb::DRIVE_STATE_HEALTHY);
-    EXPECT_EQ(holders[2]->get_reported_state(holders[2]->drives.front()), pb::DRIVE_STATE_STALE);
+    expect_trip_on_drive(*holders[2]);
   }
 };
 
@@ -334,14 +354,14 @@ class UndecidedDeleteTest : public StaleDriveTest {
     return *other_targets.at(other_targets.at(0)->failure_domain == holders[1]->failure_domain ? 0 : 1);
   }
 
-  void expect_erasure(const Node& target) {
+  void expect_readmission(const Node& target) {
     const auto is_stale = [&] { return target.get_reported_state(target.drives.front()) == pb::DRIVE_STATE_STALE; };
     ASSERT_TRUE(simulator.run_until(is_stale, 10s));
     ASSERT_TRUE(simulator.run_until([&] { return !is_stale(); }, 10s));
   }
 
   // Returns the partitioned target. It lacks the delete, so its return proves that the delete has not committed.
-  Node& erase_drive_during_delete() {
+  Node& readmit_drive_during_delete() {
     const std::vector<Node*> holders = write_trip_after_recent_images();
     Node& witness = choose_witness(holders);
     Node& owner = get_gateway(/*is_owner=*/true);
@@ -351,7 +371,8 @@ class UndecidedDeleteTest : public StaleDriveTest {
     EXPECT_FALSE(run_task(client.execute_request(trip, deletion, {&owner, 100ms})).is_definite());
     owner.process.crash_process();
     fail_all_holders(holders);
-    expect_erasure(*holders[2]);
+    stale_target = holders[2];
+    expect_readmission(*stale_target);
     return witness;
   }
 
@@ -365,11 +386,13 @@ class UndecidedDeleteTest : public StaleDriveTest {
     simulator.run_for(10s);
     return run_task(client.get_object(trip, {}, {.gateway = &next_owner}));
   }
+
+  Node* stale_target = nullptr;
 };
 
-TEST_F(UndecidedDeleteTest, RecoveryKeepsTheDeleteThatPermittedAnErasure) {
-  const Response response = read_trip_after_failover(erase_drive_during_delete());
-  EXPECT_TRUE(response.has_error(ErrorCode::kNoSuchKey)) << response.error.value_or(Error()).message;
+TEST_F(UndecidedDeleteTest, LastCopyRemainsUnlessTheDeleteIsKept) {
+  const Response response = read_trip_after_failover(readmit_drive_during_delete());
+  if (!response.has_error(ErrorCode::kNoSuchKey)) expect_trip_on_drive(*stale_target);
 }
 
 // The parameter is whether the partitioned target restarts before the rebuild, as the runbook demands.
@@ -378,8 +401,8 @@ class UndecidedDeleteRebuildTest : public UndecidedDeleteTest, public testing::W
   RebuildCommand command{cluster};
 };
 
-TEST_P(UndecidedDeleteRebuildTest, KeepsTheDeleteThatPermittedAnErasure) {
-  Node& witness = erase_drive_during_delete();
+TEST_P(UndecidedDeleteRebuildTest, KeepsTheDelete) {
+  Node& witness = readmit_drive_during_delete();
   for (Node& node : cluster.get_nodes()) {
     if (&node != &witness || GetParam()) cluster.cut_power(node);
   }
@@ -404,7 +427,7 @@ INSTANTIATE_TEST_SUITE_P(WitnessRestarts, UndecidedDeleteRebuildTest, testing::B
 using UndecidedRepairTest = UndecidedDeleteTest;
 
 // The first target is replaced, and the other two fail before the record of its new replica has committed.
-TEST_F(UndecidedRepairTest, RecoveryKeepsTheRepairThatPermittedAnErasure) {
+TEST_F(UndecidedRepairTest, RecoveryKeepsTheRepairThatHasTheLastCopy) {
   append_chunks(3);
   std::vector<Node*> holders = locate_trip();
   move_shared_domain_to_second(holders);
@@ -417,12 +440,12 @@ TEST_F(UndecidedRepairTest, RecoveryKeepsTheRepairThatPermittedAnErasure) {
   simulator.run_for(20ms);
   get_gateway(/*is_owner=*/true).process.crash_process();
   fail_targets(*holders[1], *holders[2]);
-  expect_erasure(*holders[2]);
+  expect_readmission(*holders[2]);
   const Response response = read_trip_after_failover(witness);
   EXPECT_EQ(response.observation.bytes.size(), trip_size) << response.error.value_or(Error()).message;
 }
 
-// After the erasure, recovery may need several attempts, which must all fit in the 10 s of a failover.
+// After the readmission, recovery may need several attempts, which must all fit in the 10 s of a failover.
 TEST_F(StaleDriveTest, RepeatedRecoveryAttemptsDoNotAwaitATargetThatIsDown) {
   append_chunks(2);
   const std::vector<Node*> holders = locate_trip();

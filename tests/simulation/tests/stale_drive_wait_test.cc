@@ -1,11 +1,9 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/tests/high_fill_fixture.h"
 
 namespace zonestore::simulation {
 namespace {
 
-// Every segment needs all three drives. Their latency makes a scrub take as long as on larger drives.
+// Every segment needs all three drives. Their latency makes reading them take as long as on larger drives.
 class StaleDriveWaitTest : public HighFillTest {
  protected:
   StaleDriveWaitTest()
@@ -41,13 +39,11 @@ TEST_F(StaleDriveWaitTest, WritesResumeWithinTenSecondsIfLittleIsStored) {
   EXPECT_LE(to_seconds(measure_write_wait(0.01)), to_seconds(kMaxWait));
 }
 
-using StaleDriveKnownIssueTest = StaleDriveWaitTest;
-
-// An expected failure: journal/bugs/writes-wait-for-a-stale-drive.md
-TEST_F(StaleDriveKnownIssueTest, WritesWaitUntilAllDataIsRead) {
+// journal/bugs/writes-wait-for-a-stale-drive.md
+TEST_F(StaleDriveWaitTest, WritesResumeWithinTenSecondsAtAHighFill) {
   const Duration write_wait = measure_write_wait(0.75);
   RecordProperty("write_wait_ms", std::to_string(write_wait / 1ms));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_seconds(write_wait), to_seconds(kMaxWait)), "write_wait");
+  EXPECT_LE(to_seconds(write_wait), to_seconds(kMaxWait));
 }
 
 }  // namespace

@@ -25,6 +25,20 @@ class DriveAdmissionTest : public TargetFixture {
     ASSERT_THAT(runtime.run_task(create_cluster(runtime, coordinator)), is_successful());
   }
 
+  // Replaces the controller for 10 s.
+  void send_directives(const pb::Directives& directives) {
+    controller.reset();
+    RpcDispatcher mock_controller(network.get_transport("controller"));
+    mock_controller.register_handler(kHeartbeat, [&](pb::HeartbeatRequest) -> Task<Result<pb::HeartbeatResponse>> {
+      co_await runtime.sleep_for(100ms);
+      pb::HeartbeatResponse response;
+      response.set_term(100);
+      *response.mutable_directives() = directives;
+      co_return response;
+    });
+    runtime.run_for(10s);
+  }
+
   void expect_unknown(const pb::Replica& replica) {
     EXPECT_THAT(seal_replica(replica), fails_with(ErrorCode::kUnavailable));
     EXPECT_EQ(read_presences(replica, 1), "U");
@@ -89,20 +103,40 @@ TEST_F(DriveAdmissionTest, StaleDriveIsErasedOnlyAfterTheControllerReleasesIt) {
   runtime.run_for(1min);
   ASSERT_NE(locate_zone(replica).media, nullptr);
 
-  controller.reset();
-  RpcDispatcher mock_controller(network.get_transport("controller"));
-  mock_controller.register_handler(kHeartbeat, [&](pb::HeartbeatRequest) -> Task<Result<pb::HeartbeatResponse>> {
-    co_await runtime.sleep_for(100ms);
-    pb::HeartbeatResponse response;
-    response.set_term(100);
-    response.mutable_directives()->add_released_drive_ids(replica.drive_id());
-    co_return response;
-  });
-  runtime.run_for(10s);
+  pb::Directives directives;
+  directives.add_released_drive_ids(replica.drive_id());
+  send_directives(directives);
   EXPECT_EQ(locate_zone(replica).media, nullptr);
   const pb::Replica new_replica = create_replica(0, {0});
   EXPECT_NE(new_replica.drive_id(), replica.drive_id());
   expect_unknown(replica);
+}
+
+TEST_F(DriveAdmissionTest, ReadmittedDriveProvesNothingByWhatItLacks) {
+  const pb::Replica finished = create_replica(0, {0});
+  ASSERT_THAT(seal_replica(finished), is_successful());
+  const pb::Replica extended = create_replica(0, {0});
+  runtime.run_for(1s);
+  const auto snapshot = media[0][0].take_snapshot();
+  ASSERT_THAT(runtime.run_task(start_append(extended, {1})), is_successful());
+  const pb::Replica missing = create_replica(0, {0});
+  start_target(0);
+  restart_from_snapshot(snapshot);
+  pb::Directives directives;
+  directives.add_readmitted_drive_ids(finished.drive_id());
+  send_directives(directives);
+
+  for (int boot_index = 0; boot_index < 2; ++boot_index) {
+    ASSERT_EQ(get_drive_report(0).state(), pb::DRIVE_STATE_HEALTHY);
+    EXPECT_EQ(read_presences(finished, 1), "P");
+    EXPECT_FALSE(seal_replica(finished).value().damaged());
+    EXPECT_EQ(read_presences(extended, 1), "P");
+    EXPECT_TRUE(seal_replica(extended).value().damaged());
+    EXPECT_EQ(read_presences(missing, 1), "U");
+    EXPECT_TRUE(seal_replica(missing).value().damaged());
+    restore_coordinator(coordinator.get_state());
+    start_target(0);
+  }
 }
 
 // Callers interpret kNotImplemented as version 0.2.0.
