@@ -42,6 +42,15 @@ TEST_F(FailoverTest, FirstOfManyRestartedGatewaysDoesNotReceiveAllRanges) {
   EXPECT_TRUE(wait_until([&] { return count_ranges("gateway-0") == 60; }, 3s));
 }
 
+TEST_F(FailoverTest, FewRangesWaitASecondForTheOtherRestartedGateway) {
+  start_cluster({.gateway_count = 2, .range_count = 6});
+  for (const char* name : {"gateway-0", "gateway-1"}) kill_node(name);
+  runtime_.run_for(5s);
+  start_gateway("gateway-0");
+  EXPECT_FALSE(wait_until([&] { return gateways_["gateway-0:0"]->ranges.size() > 3; }, 900ms));
+  EXPECT_TRUE(wait_until([&] { return count_ranges("gateway-0") == 6; }, 500ms));
+}
+
 TEST_F(FailoverTest, IgnoresSuspicionsThatPredateRestart) {
   start_cluster({.range_count = 3});
   kill_node("gateway-1");
