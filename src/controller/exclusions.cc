@@ -16,13 +16,17 @@ constexpr double kPreviousExclusionBonus = 0.08;
 // A faulty node exceeds twice the background loss by this much: in the mean of its links, or on one failed link.
 constexpr double kMinMeanExcess = 0.1;
 constexpr double kMinLinkExcess = 0.7;
+// If this many links between the other nodes lose probes too, only a node with this mean loss is faulty.
+constexpr ptrdiff_t kMinUnexplainedLinkCount = 2;
+constexpr double kMinSevereLoss = 0.6;
 
 enum class Fault : uint8_t { kNone, kMissedTarget, kDisconnectedGateway, kUnreachableTarget };
 
 struct Diagnosis {
   Fault fault = Fault::kNone;
   double mean_loss = 0;
-  double highest_loss = 0;  // Of its failed links.
+  double highest_loss = 0;          // Of its failed links.
+  bool has_silent_gateway = false;  // No request can be forwarded to it.
 };
 
 // Returns the mean loss of the best gateway on its links to targets, or that of the best target. Links without any
@@ -54,6 +58,7 @@ Diagnosis diagnose_node(const LinkGraph& graph, uint32_t node_id, const std::set
   double link_count = node.is_target ? 0 : 1;
   double highest_loss = 0;
   bool misses_gateway = false;
+  bool has_silent_gateway = false;
   for (const GraphLink& link : graph.links) {
     const uint32_t peer_id = link.first_id == node_id ? link.second_id : link.first_id;
     if ((link.first_id != node_id && link.second_id != node_id) || disregarded_ids.contains(peer_id)) continue;
@@ -63,6 +68,7 @@ Diagnosis diagnose_node(const LinkGraph& graph, uint32_t node_id, const std::set
     const GraphNode& peer = graph.nodes.at(peer_id);
     if (!node.is_target && !peer.is_target) {
       misses_gateway |= link.is_failed;
+      has_silent_gateway |= link.is_failed && link.loss == 1;
     } else {
       has_failed_link |= link.is_failed;
       if (peer.is_target && link.loss > 0) lossy_domains.insert(peer.failure_domain);
@@ -80,7 +86,8 @@ Diagnosis diagnose_node(const LinkGraph& graph, uint32_t node_id, const std::set
   };
   if (node.is_target && missed_count == 1 && std::ranges::count_if(graph.nodes, is_gateway) > 1) return {};
   const Fault target_fault = missed_count == missed_peers.size() ? Fault::kUnreachableTarget : Fault::kMissedTarget;
-  return {node.is_target ? target_fault : Fault::kDisconnectedGateway, total_loss / link_count, highest_loss};
+  return {node.is_target ? target_fault : Fault::kDisconnectedGateway, total_loss / link_count, highest_loss,
+          has_silent_gateway};
 }
 
 bool is_dispensable(const LinkGraph& graph, uint32_t node_id, const std::set<uint32_t>& excluded_ids) {
@@ -95,6 +102,15 @@ bool is_dispensable(const LinkGraph& graph, uint32_t node_id, const std::set<uin
   return false;
 }
 
+// The best node's loss is often 0 although the whole network is lossy, because each link has only eight probes. The
+// links between all other nodes are a larger sample.
+bool has_unexplained_loss(const LinkGraph& graph, const std::set<uint32_t>& faulty_ids) {
+  return std::ranges::count_if(graph.links, [&](const GraphLink& link) {
+           return (link.had_loss || link.loss > 0) && link.loss < 1 && !faulty_ids.contains(link.first_id) &&
+                  !faulty_ids.contains(link.second_id);
+         }) >= kMinUnexplainedLinkCount;
+}
+
 // Returns the faulty nodes in the order of their selection.
 std::vector<uint32_t> find_faulty_nodes(const LinkGraph& graph) {
   std::set<uint32_t> suspect_ids;
@@ -103,13 +119,14 @@ std::vector<uint32_t> find_faulty_nodes(const LinkGraph& graph) {
   }
   std::vector<uint32_t> order;
   std::set<uint32_t> faulty_ids;
+  std::set<uint32_t> severe_ids;
   while (true) {
     std::optional<std::tuple<Fault, double, bool, uint32_t>> highest;
     const double gateway_loss = compute_background_loss(graph, /*is_target=*/false, faulty_ids);
     const double target_loss = compute_background_loss(graph, /*is_target=*/true, faulty_ids);
     for (const uint32_t node_id : suspect_ids) {
       const GraphNode& node = graph.nodes.at(node_id);
-      const auto [fault, mean_loss, highest_loss] = diagnose_node(graph, node_id, faulty_ids);
+      const auto [fault, mean_loss, highest_loss, _] = diagnose_node(graph, node_id, faulty_ids);
       const double score = mean_loss + (node.was_excluded ? kPreviousExclusionBonus : 0);
       const double excess = std::max(score - kMinMeanExcess, highest_loss - kMinLinkExcess);
       if (fault == Fault::kNone || excess <= 2 * (node.is_target ? target_loss : gateway_loss) ||
@@ -119,8 +136,15 @@ std::vector<uint32_t> find_faulty_nodes(const LinkGraph& graph) {
     }
     if (!highest) break;
     order.push_back(std::get<uint32_t>(*highest));
+    if (std::get<double>(*highest) >= kMinSevereLoss ||
+        diagnose_node(graph, order.back(), faulty_ids).has_silent_gateway)
+      severe_ids.insert(order.back());
     faulty_ids.insert(order.back());
     suspect_ids.erase(order.back());
+  }
+  if (has_unexplained_loss(graph, faulty_ids)) {
+    std::erase_if(order, [&](uint32_t node_id) { return !severe_ids.contains(node_id); });
+    faulty_ids = std::move(severe_ids);
   }
   // The later selections may have removed every failed link of an earlier one.
   std::erase_if(order, [&](uint32_t node_id) {

@@ -45,7 +45,8 @@ struct Exclusions {
 // 3. it is a target that three or most of the gateways miss.
 // The first such node is excluded, its links are disregarded, and the search starts again. Among nodes of one kind, the
 // one with the highest mean loss is first. Other failed links exclude nobody, because each chunk has three replicas.
-// Nor is a node faulty unless its loss is far above that of the best one, so loss on the whole network excludes nobody.
+// Loss on the whole network excludes nobody: a faulty node's loss is far above that of the best one. While links
+// between the remaining nodes are lossy too, it must also lose most of its probes, or all of those to a gateway.
 //
 // Invariants: a usable gateway remains. Targets in three failure domains remain, unless no gateway has any answer from
 // the excluded ones. Each faulty node has a failed link to a node that is not faulty.

@@ -166,6 +166,36 @@ TEST(ExclusionsTest, StallOfOneLinkExcludesNobodyIfEveryLinkHadLoss) {
   EXPECT_THAT(select_exclusions(graph).faulty_ids, IsEmpty());
 }
 
+// Both graphs were recorded on real TCP with loss on all links. The best gateway and target show hardly any.
+TEST(ExclusionsTest, LossThatTheSuspectDoesNotExplainExcludesNobody) {
+  LinkGraph graph = make_graph(3, 5);
+  const auto set_lossy_links = [&](const std::vector<GraphLink>& lossy_links) {
+    graph = make_graph(3, 5);
+    for (GraphLink& link : graph.links) {
+      for (const GraphLink& lossy : lossy_links) {
+        if (lossy.first_id == link.first_id && lossy.second_id == link.second_id) link = lossy;
+      }
+      link.had_loss = link.loss > 0;
+    }
+  };
+  set_lossy_links({{0, 4, 0.86, true},
+                   {0, 1, 0.75},
+                   {0, 6, 0.33},
+                   {0, 2, 1},
+                   {1, 3, 0.5},
+                   {2, 3, 0.25},
+                   {1, 4, 0.25},
+                   {2, 6, 0.86, true}});
+  EXPECT_THAT(select_exclusions(graph).faulty_ids, IsEmpty());
+  set_lossy_links({{0, 3, 0.43}, {0, 4, 0.17}, {0, 6, 1, true}, {2, 3, 0.17}, {1, 4, 0.17}});
+  EXPECT_THAT(select_exclusions(graph).faulty_ids, IsEmpty());
+
+  set_lossy_links({{0, 3, 0.43}, {0, 4, 0.17}, {0, 6, 1, true}});
+  EXPECT_THAT(select_exclusions(graph).faulty_ids, ElementsAre(0));
+  set_lossy_links({{0, 1, 1, true}, {0, 6, 0.17}, {2, 3, 0.17}, {1, 4, 0.17}});
+  EXPECT_EQ(select_exclusions(graph).faulty_ids.size(), 1);
+}
+
 TEST(ExclusionsTest, HeldGatewayReturnsIfTheOtherOneIsFaulty) {
   LinkGraph graph = make_graph(2, 3);
   graph.nodes[0] = {.was_excluded = true, .is_held = true};
