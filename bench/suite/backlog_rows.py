@@ -14,28 +14,38 @@ LEAD_S = 2
 DOWNTIME_S = 5
 PHASE_S = 30  # At 70% of the peak, the backlog of an outage of 6 s drains in 14 s.
 DRAIN_ALLOWANCE = 1.2
+CONNECTION_COUNT = 2048
 
 
-def describe_recovery(phase: JsonObject, start_unix_s: float, end_unix_s: float, peak_rate: float) -> list[Figure]:
+def describe_recovery(
+    phase: JsonObject, start_unix_s: float, end_unix_s: float, peak_rate: float, connection_count: int
+) -> list[Figure]:
     """Compares the latency of the appends of each interval with the bound for the backlog ahead of them.
 
-    The outage lasts from `start_unix_s` to `end_unix_s`.
+    The outage lasts from `start_unix_s` to `end_unix_s`. The first `connection_count` appends reach the cluster together
+    when it ends, so no server can know the order in which they were due. The second figure counts all of them as ahead.
     """
     timeline = phase["timeline"]
     outage_s, end_index = end_unix_s - start_unix_s, get_timeline_index(phase, end_unix_s)
     backlog_counts = [interval["backlog_count"] for interval in timeline]
     latencies_s = [interval["scheduled_max_latency_us"] / 1e6 for interval in timeline]
-    ratio, latency_s, ahead_count = max(
-        (latency_s / (outage_s + DRAIN_ALLOWANCE * ahead_count / peak_rate), latency_s, ahead_count)
-        for latency_s, ahead_count in zip(latencies_s, [0, *backlog_counts], strict=False)
-    )
+
+    def compare_with_bound(name: str, min_ahead_count: int) -> Figure:
+        ahead_counts = [max(count, min_ahead_count) for count in [0, *backlog_counts]]
+        ratio, latency_s, ahead_count = max(
+            (latency_s / (outage_s + DRAIN_ALLOWANCE * ahead_count / peak_rate), latency_s, ahead_count)
+            for latency_s, ahead_count in zip(latencies_s, ahead_counts, strict=False)
+        )
+        return Figure(name, ratio, "x", maximum=1, detail=f"{latency_s:.1f} s behind {ahead_count:,}")
+
     # The backlog has drained once it is below the arrivals of one interval.
     drained_count = phase["offered_rate"] * TIMELINE_INTERVAL_S
     drained_index = next(index for index in range(end_index, len(timeline)) if backlog_counts[index] <= drained_count)
     drain_s = (drained_index + 1 - end_index) * TIMELINE_INTERVAL_S
     drain_rate = sum(interval["count"] for interval in timeline[end_index : drained_index + 1]) / drain_s
     return [
-        Figure("append latency / bound", ratio, "x", maximum=1, detail=f"{latency_s:.1f} s behind {ahead_count:,}"),
+        compare_with_bound("append latency / bound", 0),
+        compare_with_bound("the same in the order of arrival", min(connection_count, max(backlog_counts))),
         Figure("longest append latency", phase["latency_ms"]["max"] / 1000, "s"),
         Figure("longest wait of a sent request", phase["longest_wait_ms"] / 1000, "s"),
         Figure("outage", outage_s, "s"),
@@ -47,6 +57,8 @@ def describe_recovery(phase: JsonObject, start_unix_s: float, end_unix_s: float,
 def measure_outage_backlog(testbed: Testbed) -> list[Figure]:
     """All gateways are killed, and then restarted. The outage ends when every range serves again."""
     options = {"rate": LOAD_SHARE * testbed.peak_rate, "duration": PHASE_S, "keep_backlog": True}
+    connection_count = int(str(testbed.fleet_options.get("max_connections", CONNECTION_COUNT)))
+    options |= {"max_connections": connection_count}
     options |= {"request_timeout": testbed.timeout_s, "timeline_interval": TIMELINE_INTERVAL_S}
     with testbed.run_cluster() as cluster, testbed.start_load(cluster, "fleet", **options) as load:
         load.wait_for_measure_phase()
@@ -59,4 +71,4 @@ def measure_outage_backlog(testbed: Testbed) -> list[Figure]:
         )
         end_unix_s = time.time()
         [phase] = list_phases(load.wait_for_report())
-    return describe_recovery(phase, start_unix_s, end_unix_s, testbed.peak_rate)
+    return describe_recovery(phase, start_unix_s, end_unix_s, testbed.peak_rate, connection_count)
