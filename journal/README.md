@@ -38,6 +38,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [hot-path.md](hot-path.md) | CPU per request, and the gain of each change |
 | | [append-path.md](append-path.md) | Loop pacing, packed rounds, deadlines, and randomized trials of each change |
 | | [overload.md](overload.md) | Load shedding, credits, read pacing, TLS reconnects and stalled readers |
+| | [stale-drive-readmission.md](stale-drive-readmission.md) | A needed stale drive serves again with its contents, instead of being erased |
 | | [write-queue.md](write-queue.md) | The owner orders writes by their first attempt, with tickets and grants |
 | | [read-path.md](read-path.md) | The chunk cache, zero-copy replies and vectorized MD5 |
 | | [large-bodies.md](large-bodies.md) | Copies at the targets, hashing on worker threads, and the limits of one stream |

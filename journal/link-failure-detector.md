@@ -89,6 +89,23 @@ Other runs of the last version but one, one each:
 one lost SYN silences a new probe connection for 1 s. An independent tester (a model) measured 7.8 s at 3% loss on all links, against 3.0 s with 0.3.0, and up to 13 s at 5%, against 8.8 s.
 In the background loss, a link with any failed probe in the last 3 s now counts as 25%. Three runs at 3% then had 0, 1 and 1 exclusions and waits of 1.3, 2.4 and 3.0 s, and one at 5% had two exclusions and 7.2 s.
 
+**Loss that the suspects do not explain.** The controller's graphs of six further periods of 25 s, with 3 or 5% loss on all links, showed why healthy nodes were still excluded.
+In each case one gateway or target had no loss on any of its few links, so the background was 0, while links between several other nodes lost probes. A real fault leaves
+those links clean. The graphs were replayed through variants of the rule, together with six periods of 5 or 10% loss on one gateway or target. A replay cannot show what follows from another decision.
+
+| While this many links without a faulty end are lossy | Exclusion needs a mean loss of | Wrong exclusions | Delay of the right ones |
+| --- | --- | --- | --- |
+| No such rule | | 7 | |
+| One, or two | 0.5 | 1 | None |
+| Two, unless one node explains them | 0.6 | 1 | None |
+| Three | 0.6 | 1 | None |
+| Two (chosen) | 0.6 | 0 | None |
+
+The price is that a mildly lossy node stays included while a second one is too mild to be selected. A link between two gateways that loses every probe still excludes one, because no request can be forwarded over it.
+
+**A failure was confirmed without a new probe.** A thread with many links in doubt probes each every 800 ms. After a partition had healed, two polls 500 ms apart returned the same old results, and the
+ready gateway was excluded: `ManyDomainReadinessTest.UnreadyWithOnlyAThirdOfTheDomains` failed for 8 of 20 seeds. A poll now ends the slowdown at once, and all 20 pass.
+
 ## Other measurements
 
 - **Saturation.** Four gateways, eight targets with memory drives, three controllers and the generator shared four cores for 30 minutes, at 86% full with 256 requests in flight. They took 3,354 appends/s,
@@ -99,7 +116,6 @@ In the background loss, a link with any failed probe in the last 3 s now counts 
 
 ## What remains
 
-- Loss on the whole network still excludes a node briefly at times, mostly at the start of a cross-check, which has no memory yet.
 - When heavy loss moves from one of two gateways to the other, healthy targets are excluded for a few seconds.
 - At 5 to 7% a gateway is often included again once or twice, because its first exclusion has no hold.
 - A link that is slow but delivers each probe in time is not detected, nor is one whose round trip exceeds 300 ms usable. `stall_timeout` and the starvation detector cover the first case.

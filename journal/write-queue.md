@@ -8,9 +8,9 @@ and each attempt uses the next gateway. The cluster takes about 550 per second, 
 - Each sender had its own queue and its own record of first attempts, and the owner's throttle a third.
 - Those records were by key. One write's success ended the seniority of every other write to that key. Without repeated keys the wait was 10.7 s, but GC was faster too.
 
-## Design
+## The first design
 
-[WriteQueue](../src/gateway/write_queue.h) orders the payloads of all senders. It shares one record of first attempts with the throttle, by a hash of key, offset and checksum.
+`WriteQueue` orders the payloads of all senders. It shares one record of first attempts with the throttle, by a hash of key, offset and checksum.
 A write within its sender's credit is sent at once, as before. Any other sends a ticket, and its payload after a grant. The window of admitted writes follows the lower of two rates: commits, and GC.
 
 Before finalization, writes wait for credit at their sender and bypass the queue, so memory is bounded as in 0.3.0. A sender of 0.4.0 then serves its waiting writes in arrival order, without a record of retries.
@@ -53,13 +53,55 @@ Each figure is one simulated run, and differences of about 1 s are noise.
 **These runs show no gain, and both versions miss the bound.** They are too noisy to exclude a cost of some percent. The worst appends were due at the start of the outage.
 Their first attempts reached no owner, so no queue can know their age, and the generator's retry delay is included. That explanation was not tested. The row `overload` was not run.
 
+## Where the worst writes waited
+
+That explanation was wrong. The generator's history of `outage-backlog` has each append's attempts. This run had two gateways of three threads on 8 cores of a loaded machine, and 4,096 connections:
+
+| Share of the key space | Last of its held appends, after the first success | Younger appends that ended in the first 1.5 s |
+| --- | --- | --- |
+| The ranges of two threads | 1.1 s | About 3,300 |
+| The four ranges of the third | 2.4 s | 64 |
+
+The order at each owner was right, and the retry delay was 0.1 s. But **the first thread to return had received four of the six ranges**, and the balancer moved three of them 1.5 s later.
+The limit for a mass restart applied only above 16 ranges per thread. After a time without any gateway, it now applies to any number of ranges for 1 s.
+
+**The row's bound cannot be met with many connections.** It counts as ahead of an append only those that were due earlier, which for the first is none. But all appends in flight arrive within 0.1 s
+of the outage's end, in any order. With 8,192 at 18,000/s, a perfect server has a ratio of about 1.08. The row now has a second figure, which counts them all.
+
+## One queue
+
+The first design left a second queue in the throttle, and a second window that kept it short. Now [WriteQueue](../src/maintenance/write_queue.h) is where `admit_write()` waits, and its next entry
+starts when the window has room and the throttle has tokens. The throttle only computes the rate, and decides between 503 and 507.
+
+| Mechanism | Now |
+| --- | --- |
+| The throttle's queue, its doubled deadline for staged bodies, and the window that followed GC | Deleted |
+| `RangeHost`'s own wait, and the path by which writes of 0.3.0 bypassed it | Deleted. Such writes, and those without a payload, use the queue too |
+| The loop in `send_piece` | Deleted. The loop that holds any request repeats a piece, for 10 s |
+| `claim_space` | The write's turn and its claim share one deadline of 1 s. The claim waits only for a reservation in flight |
+| `admit_body` | Stays. It is one ticket in the same queue, by which a large body is refused unread |
+| Credits | Stay. They bound the bytes in the link, let a write skip the ticket, and are the only limit for reads and deletes |
+| `wait_for_index_backlog` | Stays. It guards the last zones of one range, and is repeated under the key's lock |
+
+Each sender may send one payload without a grant. An owner keeps at most 48 MiB of them, and the rest become tickets, so its queue does not grow with the senders: `PayloadsAtTheOwnerDoNotGrowWithTheSenderCount` has 3,840.
+Each sender with a ticket polls ten times per second, which was not measured at that count.
+
+| Version, one simulated run each | `WriteBacklogTest`: longest wait; writes per second | `RefusedWritesDoNotStarve`, limit 1,384 ms |
+| --- | --- | --- |
+| The first design | 12.7 s; 528 | Passes |
+| One queue, and the owner sheds tickets at their deadline (dropped) | 13.3 s; 526 | 1,391 ms |
+| The sender sheds them, as before | 13.7 s; 540 | Passes |
+| A ticket's limit grows beyond 1 s, up to the 4 s of any request (final) | 12.9 s; 528 | Passes |
+
+- **The merger gains no speed.** It removes mechanisms.
+- **A deadline at the owner failed again.** A shed write is absent from the queue while the reply and its next ticket cross a saturated link, about 300 ms, and younger ones pass it.
+- **Each 503 costs a write its position for the client's retry delay.** With a limit of 1 s and a delay of 200 ms, younger writes took a sixth of the rate during the whole backlog.
+
 ## Not built
 
 | Part of the first design | Why not |
 | --- | --- |
-| An immediate 503 if the bytes ahead exceed a deadline of 4 s | Clients that retry without a delay would [use up the CPU](overload.md), and existing tests require a refusal within 450 ms of a backlog that 4 s would serve. The sender still refuses after 0.2 to 1 s |
-| Deleting the credits | Requests without a payload need them, and so do the nodes of 0.3.0. They also let a write skip the ticket |
-| Deleting the throttle's queue and timers | Writes without a payload wait there too, and the timers decide between 503 and 507. So there is no single deadline: a write can wait 4 s for its turn, and then 1 or 2 s for zones |
-| Deleting `admit_body` and the loop in `send_piece` | The first refuses a large body unread, and the second lets an upload survive a failover |
+| An immediate 503 if the bytes ahead exceed a deadline of 4 s | Clients that retry without a delay would [use up the CPU](overload.md), and existing tests require a refusal within 450 ms of a backlog that 4 s would serve. A first attempt is refused after 200 ms |
 
 A failover or a move loses the record of first attempts. Each owner has its own order, so a hot range can wait longer than the cluster's backlog explains.
+`HighFillKnownIssueTest` and `FewZonesKnownIssueTest` depend on GC's rate and on the floors, which no order of admission changes.

@@ -22,8 +22,8 @@ def describe_recovery(
 ) -> list[Figure]:
     """Compares the latency of the appends of each interval with the bound for the backlog ahead of them.
 
-    The outage lasts from `start_unix_s` to `end_unix_s`. The first `connection_count` appends reach the cluster together
-    when it ends, so no server can know the order in which they were due. The second figure counts all of them as ahead.
+    The outage lasts from `start_unix_s` to `end_unix_s`. The first `connection_count` appends arrive together when it
+    ends, so no server can know the order in which they were due. The second figure counts all of them as ahead.
     """
     timeline = phase["timeline"]
     outage_s, end_index = end_unix_s - start_unix_s, get_timeline_index(phase, end_unix_s)

@@ -38,7 +38,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [One damaged page of a zone table stopped all writes](damaged-zone-table-stops-writes.md)
 - [A condition on a date called a changed object unchanged](date-hides-change.md)
 - [A date matched the object of a recreated bucket](date-matches-recreated-bucket.md)
-- [A damaged dead record keeps a stale drive (open)](dead-record-keeps-a-stale-drive.md)
+- [A damaged dead record kept a stale drive](dead-record-keeps-a-stale-drive.md)
 - [`rebuild --declare-lost` refused one lost failure domain](declare-lost-refuses-one-domain.md)
 - [A deleted trip's delayed appends executed in a recreated bucket](delayed-append-in-recreated-bucket.md)
 - [A delayed append joined the key's next trip](delayed-append-joins-next-trip.md)
@@ -294,6 +294,6 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A rolling upgrade refused changes of buckets](upgrade-refuses-bucket-changes.md)
 - [The example uploader misjudged whether the trip equals the recording](uploader-misjudges-trip.md)
 - [Open or aborted multipart uploads blocked every DELETE on a full cluster](uploads-block-deletes.md)
-- [Writes wait while the data of a stale drive is read elsewhere (open)](writes-wait-for-a-stale-drive.md)
+- [Writes waited while the data of a stale drive was read elsewhere](writes-wait-for-a-stale-drive.md)
 - [A wrong clock pruned revocations of unexpired credentials](wrong-clock-prunes-revocations.md)
 - [Targets with other zone or block sizes stopped writes, repairs and drains](zone-geometries-differ.md)

@@ -1,4 +1,4 @@
-# A damaged dead record keeps a stale drive (open)
+# A damaged dead record kept a stale drive
 
 **Found by** reading the code, and reproduced in the simulator.
 
@@ -15,4 +15,6 @@ but the stale drive is not erased. If writes need its failure domain, they fail 
 | GC copies the live records first | Its output needs three failure domains, and so the stale drive |
 | Accept damage in segments that are wholly dead | A serving range releases those anyway, and this segment has live records |
 
-**Test.** `DamagedDeadRecordKnownIssueTest.KeepsTheStaleDrive`, an expected failure. It also checks that writes resume once the drive is replaced.
+**Fix.** The drive is [readmitted with its contents](../stale-drive-readmission.md), which needs no evidence about the other copies.
+
+**Test.** `StaleDriveTest.DamagedDeadRecordDoesNotKeepTheDriveStale`, the former expected failure.

@@ -1,4 +1,4 @@
-# Writes wait while the data of a stale drive is read elsewhere (open)
+# Writes waited while the data of a stale drive was read elsewhere
 
 **Found** in the project's own records, as the cost of [an earlier fix](stale-drive-erased-before-a-scrub.md), and reproduced in the simulator.
 
@@ -42,4 +42,6 @@ That is a new protocol and a new stored format in the code that guards last copi
 
 A drive added in that failure domain ends the wait, and so does the original of an old copy.
 
-**Test.** `StaleDriveKnownIssueTest.WritesWaitUntilAllDataIsRead`, an expected failure. `StaleDriveWaitTest` is the same fault with little data.
+**Fix.** The drive keeps its id, and is [readmitted with its contents](../stale-drive-readmission.md). Writes resume after 7.8 s at 75% fill.
+
+**Test.** `StaleDriveWaitTest.WritesResumeWithinTenSecondsAtAHighFill`, the former expected failure.
