@@ -41,6 +41,8 @@ uint32_t compute_freed_percent(SpaceMonitor& space, std::span<const uint32_t> ta
       sum_pressures(space, target_ids) > kMaxPacedPressure * static_cast<double>(target_ids.size())) {
     return 0;
   }
+  // A rewrite after a change of the code frees nothing. At 1%, it could run at 125 times the rate of the log.
+  if (victim_size <= output_size) return 100;
   return std::max<uint64_t>(100 * victim_size / std::max<uint64_t>(output_size, 1), 101) - 100;
 }
 
