@@ -1,7 +1,7 @@
 # Erasure coding
 
-**State: unfinished, and unreachable.** Coded segments are written, read, collected and repaired, but only where a test
-sets `MaintenanceConfig::coding_policy`. No command or setting does. [What remains](#what-remains) is at the end.
+**State: unfinished, and unreachable.** Coded segments are written, read, collected and repaired, but `zonestore coding`
+still refuses every code. [What remains](#what-remains) is at the end.
 
 ## Problem
 
@@ -147,13 +147,8 @@ remained. It is not diagnosed further.
 
 ## What remains
 
-Nothing has run on real processes, on ZNS, with zones above 9 MiB or above 20% fill, and no speed has been measured.
-Items 1 to 6 are independent, apart from short edits of `garbage_collector.cc`. Item 7 comes last.
+[Placement](coded-placement.md) and [operation](coding-operation.md) have their own entries. The effect of coded repair on ingest is not yet measured on a quiet machine.
 
-1. **Placement** (`segment/placement.cc`, `target_triples.cc`). `choose_members()` draws freely, which the model says
-   makes 64% of four-target failures lose data. Give `build_triple_layer()` a width, take the best of four sets by the
-   weights of `assign_strides()`, and substitute through `choose_replacement()`. It also ignores live zones and slow
-   drives. Repair should keep a segment near its set.
 2. **A full cluster** (`coded_writer.cc`, `zone_class_model_test.cc`). Coded outputs are of class overflow, and never borrow. So
    near the floors a coded victim is collectable only if its survivors fit in one replicated output. Let it borrow one
    reclaim zone on each of its own targets, and commit those moves together. Then allow `--coded` with `--full`.
@@ -170,17 +165,3 @@ Items 1 to 6 are independent, apart from short edits of `garbage_collector.cc`. 
    - A shared segment is converted only if its primary has records in it.
    - The plan assumes the victims' block size, so larger blocks on one target fail an attempt.
    - Measure the lazy variant, which converts only under pressure.
-5. **Repair and operation.** `check_drain()` must refuse to leave fewer domains than the widest segment has members. A segment
-   with fewer than k readable members is left alone, although its data members still hold live chunks: evacuate those
-   before an operator gives it up, and have the rebuild report such segments and compare member headers with the
-   table. Several lost members are repaired one after another, although `additional_destinations` could write them
-   from one read. A target that runs out of active zone slots may seal a member early, which fails the conversion.
-6. **Production's size.** Run conversion and repair in the rig with zones of 1 GiB, against ingest. `ReconstructRecords`
-   has no admission limit, and its decoder learns of a silent member anew in each request, after 60 ms. The decoder reads its own
-   target's member by RPC. The writer's constructor and `fit_coding_policy()` pass over 450,000 survivors in one step.
-7. **The switch.** `zonestore coding K+M` and `coding off` set a policy by CAS, which `Directives` distribute to
-   `get_usable_coding_policy()`. Refuse a code that fails `check_coding()` or has fewer than k + m + 2 domains, and `off` if three
-   replicas would exceed 85% fill. Store the policy with a version in each manifest, or a rebuild turns coding off and
-   replication fills the cluster. `off` and a lower k must make GC rewrite the wider segments. If a release ships before
-   this list is done, raise the version of `Feature::kCodedSegments`, so that its nodes never meet a coded segment.
-   Then write the manual, and run the audit on real processes.
