@@ -213,6 +213,8 @@ Task<Result<void>> CodedWriter::commit_moves() {
   }
   ZS_CO_TRY(co_await commit_survivors(is_borrowed_ ? first_survivor_count_ : 0, plan_.survivor_count, kMovesPerCommit));
   ZS_PROBE("coding.segment_written");
+  const CodingPolicy code{segment_.coding().data_count(), segment_.coding().parity_count()};
+  get_counter("zonestore_gc_coded_segments_total", "Coded segments that GC has written.", {{"code", format_coding_policy(code)}}).Increment();
   co_return {};
 }
 
