@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/placeable_space.h"
+#include "protocol/coding_policy.h"
 #include "protocol/keys.h"
 
 namespace zonestore {
@@ -36,8 +37,11 @@ BalancePlanner::BalancePlanner(const ClusterState& state, const ClusterSummary& 
   const double segment_count = compute_placeable_space(summary.domain_capacity_bytes) *
                                static_cast<double>(summary.zone_count) /
                                std::max(1.0, static_cast<double>(summary.capacity_bytes));
+  // With a code, each member adds about one segment to a range's six: those that await conversion, and GC's outputs.
+  constexpr double kSegmentsPerRange = 6;
+  const double cost_factor = 1 + (decode_coding_policy(state.coding_policy).get_member_count() / kSegmentsPerRange);
   affordable_range_count_ =
-      std::max<size_t>(1, static_cast<size_t>(segment_count / config_.required_segments_per_range));
+      std::max<size_t>(1, static_cast<size_t>(segment_count / cost_factor / config_.required_segments_per_range));
   idle_range_count_ = std::min(thread_count, affordable_range_count_);
   // A full cluster cannot build up the reserve of free zones that each additional range needs.
   constexpr double kFreeSegmentsPerRange = 4;

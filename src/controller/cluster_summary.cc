@@ -104,6 +104,7 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
   for (const auto& [range_id, range] : state.ranges) {
     summary.live_bytes += range.report.live_bytes();
     summary.missing_bytes += range.report.missing_bytes();
+    summary.data_bytes += range.report.data_bytes();
     summary.replica_bytes += range.report.replica_bytes();
     summary.has_coded_data |= range.report.coded_user_bytes() > 0;
     summary.has_exact_live_bytes &= has_counted_segments(range);
@@ -167,6 +168,7 @@ pb::ClusterSpace make_cluster_space(const ClusterState& state, const ClusterSumm
   space.set_free_bytes(summary.free_bytes);
   space.set_live_bytes(summary.live_bytes);
   space.set_missing_bytes(summary.missing_bytes);
+  space.set_data_bytes(summary.data_bytes);
   space.set_under_replicated_segments(summary.under_replicated_segments);
   add_unplaceable_space(space, summary);
   space.set_range_count(state.ranges.size());

@@ -44,7 +44,8 @@ struct ClusterSummary {
 
   uint64_t live_bytes = 0;
   uint64_t missing_bytes = 0;
-  uint64_t replica_bytes = 0;  // See pb::RangeReport.
+  uint64_t data_bytes = 0;  // See pb::RangeReport for these two.
+  uint64_t replica_bytes = 0;
   bool has_coded_data = false;
   bool has_exact_live_bytes = true;
   uint64_t kept_trip_bytes = 0;  // As three replicas, even if they are coded. live_bytes includes the trips.

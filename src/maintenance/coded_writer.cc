@@ -9,6 +9,8 @@
 #include "format/zone_footer.h"
 #include "maintenance/copy_requests.h"
 #include "maintenance/output_key.h"
+#include "maintenance/zone_loan.h"
+#include "protocol/backing_extents.h"
 #include "segment/member_summaries.h"
 
 namespace zonestore {
@@ -26,23 +28,24 @@ uint64_t get_reserved_bytes(uint64_t capacity_bytes, uint32_t block_size) {
 
 }  // namespace
 
-std::optional<CodingPolicy> fit_coding_policy(const MaintenanceContext& context, CodingPolicy policy,
-                                              std::span<const ListedVictim> victims) {
+Task<std::optional<CodingPolicy>> fit_coding_policy(const MaintenanceContext& context, CodingPolicy policy,
+                                                    std::span<const ListedVictim> victims) {
   double zone_count = 0;
   size_t record_count = 0;
-  for (const auto& [victim, survivors] : victims) {
+  for (const auto& [victim, survivors, has_other_references] : victims) {
     const auto capacity_bytes =
         static_cast<double>(get_replica_capacity(context.targets.get_min_zone_capacity(), victim.block_size()));
     for (const Survivor& survivor : survivors) {
       if (!can_be_coded(survivor)) record_count = kMaxCodedRecordCount;
       if (record_count++ >= kMaxCodedRecordCount) break;
       zone_count += static_cast<double>(survivor.get_footprint(victim.block_size())) / capacity_bytes;
+      if (record_count % kRecordsPerStep == 0) co_await context.runtime.wait_for_step();
     }
   }
   const auto needed_count = static_cast<uint32_t>(std::ceil(zone_count * (1 + kPaddingFraction)));
   policy.data_count = std::clamp(needed_count, policy.parity_count, policy.data_count);
   const bool saves_zones = policy.data_count + policy.parity_count <= kReplicaCount * std::ceil(zone_count);
-  return saves_zones ? std::optional(policy) : std::nullopt;
+  co_return saves_zones ? std::optional(policy) : std::nullopt;
 }
 
 CodedWriter::CodedWriter(const MaintenanceContext& context, const SegmentReleaser& releaser,
@@ -50,25 +53,27 @@ CodedWriter::CodedWriter(const MaintenanceContext& context, const SegmentRelease
     : context_(context),
       releaser_(releaser),
       allocation_mutex_(allocation_mutex),
-      first_victim_id_(victims.front().segment.segment_id()),
-      first_survivor_count_(victims.front().survivors.size()) {
-  for (ListedVictim& victim : victims) {
-    std::ranges::move(victim.survivors, std::back_inserter(survivors_));
-    victims_[victim.segment.segment_id()] = std::move(victim.segment);
+      listed_victims_(std::move(victims)) {}
+
+Task<> CodedWriter::merge_victims() {
+  size_t survivor_count = 0;
+  for (const ListedVictim& victim : listed_victims_) survivor_count += victim.survivors.size();
+  survivors_.reserve(survivor_count);
+  for (ListedVictim& victim : listed_victims_) {
+    for (Survivor& survivor : std::exchange(victim.survivors, {})) {
+      survivors_.push_back(std::move(survivor));
+      if (survivors_.size() % kRecordsPerStep == 0) co_await context_.runtime.wait_for_step();
+    }
+    end_indexes_.push_back(survivors_.size());
+    victims_[victim.segment.segment_id()] = victim.segment;
   }
 }
 
 Task<Result<void>> CodedWriter::write_segment(CodingPolicy policy, uint32_t block_size) {
+  co_await merge_victims();
   for (const auto& [segment_id, victim] : victims_) block_size = std::max(block_size, victim.block_size());
-  const uint64_t capacity_bytes = get_replica_capacity(context_.targets.get_min_zone_capacity(), block_size);
-  plan_ = co_await plan_rows(
-      context_.runtime, survivors_,
-      {policy.data_count, capacity_bytes - get_reserved_bytes(capacity_bytes, block_size), block_size});
-  if (plan_.row_count == 0)
-    co_return make_error(ErrorCode::kTooLarge, "no row fits in capacity_bytes={}", capacity_bytes);
-
   // The pin lasts until the last move has committed. Before that, the segment may have no reference.
-  ZS_CO_ASSIGN(const AllocatedSegment output, co_await allocate_members(policy));
+  ZS_CO_ASSIGN(const AllocatedSegment output, co_await plan_and_allocate(policy, block_size));
   segment_ = output.segment;
   std::ranges::sort(*segment_.mutable_replicas(), {}, &pb::Replica::member_index);
 
@@ -81,24 +86,51 @@ Task<Result<void>> CodedWriter::write_segment(CodingPolicy policy, uint32_t bloc
   co_return co_await commit_moves();
 }
 
-Task<Result<AllocatedSegment>> CodedWriter::allocate_members(CodingPolicy policy) {
-  PlacementHint hint{.zone_class = pb::ZONE_CLASS_OVERFLOW, .coding = pb::Coding()};
-  hint.coding->set_data_count(policy.data_count);
-  hint.coding->set_parity_count(policy.parity_count);
-  hint.coding->set_row_count(plan_.row_count);
-  ZS_CO_TRY(check_coding(*hint.coding));
-  const Semaphore::Permit lock = co_await allocation_mutex_.acquire();
-  SegmentAllocator& allocator = context_.range.get_allocator();
-  Result<AllocatedSegment> output = co_await allocator.allocate_segment(pb::SEGMENT_KIND_SURVIVOR, hint);
-  const pb::Segment& lender = victims_.at(first_victim_id_);
-  is_borrowed_ =
-      has_error(output, ErrorCode::kNoSpace) && lender.has_coding() && plan_.survivor_count >= first_survivor_count_;
-  if (!is_borrowed_) co_return output;
-  hint.zone_class = pb::ZONE_CLASS_RECLAIM;
-  for (const pb::Replica& member : lender.replicas()) {
-    if (is_collectable(context_, member)) hint.preferred_targets.push_back(member.target_id());
+Task<Result<AllocatedSegment>> CodedWriter::plan_and_allocate(CodingPolicy policy, uint32_t block_size) {
+  const uint64_t capacity_bytes = get_replica_capacity(context_.targets.get_min_zone_capacity(), block_size);
+  for (bool is_narrowed = false;; is_narrowed = true, --policy.data_count) {
+    plan_ = co_await plan_rows(
+        context_.runtime, survivors_,
+        {policy.data_count, capacity_bytes - get_reserved_bytes(capacity_bytes, block_size), block_size});
+    if (plan_.row_count == 0)
+      co_return make_error(ErrorCode::kTooLarge, "no row fits in capacity_bytes={}", capacity_bytes);
+    PlacementHint hint{.zone_class = pb::ZONE_CLASS_OVERFLOW, .coding = pb::Coding()};
+    hint.coding->set_data_count(policy.data_count);
+    hint.coding->set_parity_count(policy.parity_count);
+    hint.coding->set_row_count(plan_.row_count);
+    ZS_CO_TRY(check_coding(*hint.coding));
+    const bool empties_victim = end_indexes_.front() <= plan_.survivor_count;
+    if (is_narrowed && !empties_victim)
+      co_return make_error(ErrorCode::kNoSpace, "the victims' targets lend too few zones for their survivors");
+    const Semaphore::Permit lock = co_await allocation_mutex_.acquire();
+    Result<AllocatedSegment> output =
+        co_await context_.range.get_allocator().allocate_segment(pb::SEGMENT_KIND_SURVIVOR, hint);
+    // No other range is asked to leave the victims of a conversion, so a loan for a shared one could remain.
+    const ListedVictim& first = listed_victims_.front();
+    if (!has_error(output, ErrorCode::kNoSpace) || (first.has_other_references && !first.segment.has_coding()))
+      co_return output;
+    if (empties_victim) output = co_await borrow_members(hint);
+    if (!has_error(output, ErrorCode::kNoSpace) || policy.data_count == policy.parity_count) co_return output;
   }
-  co_return co_await allocator.allocate_segment(pb::SEGMENT_KIND_SURVIVOR, hint);
+}
+
+// Requires: the plan empties the first victim.
+Task<Result<AllocatedSegment>> CodedWriter::borrow_members(PlacementHint hint) {
+  const bool frees_victim = !listed_victims_.front().has_other_references;
+  std::map<uint32_t, size_t> lent_counts;  // By target id, the survivors whose moves free a zone there.
+  for (size_t index = 0; index < end_indexes_.size() && end_indexes_[index] <= plan_.survivor_count; ++index) {
+    if (index > 0 && (!frees_victim || listed_victims_[index].has_other_references)) break;
+    for (const pb::Replica& replica : listed_victims_[index].segment.replicas()) {
+      if (!is_deferred(replica) && is_collectable(context_, replica) &&
+          lent_counts.try_emplace(replica.target_id(), end_indexes_[index]).second) {
+        hint.preferred_targets.push_back(replica.target_id());
+      }
+    }
+  }
+  ZS_CO_ASSIGN(AllocatedSegment output, co_await borrow_segment(context_, std::move(hint), frees_victim));
+  for (const pb::Replica& member : output.segment.replicas())
+    lent_count_ = std::max(lent_count_, lent_counts[member.target_id()]);
+  co_return output;
 }
 
 // The digests follow from the plan alone. The members must match them, whatever their targets have copied.
@@ -207,14 +239,16 @@ Task<Result<void>> CodedWriter::write_parity_members() {
 
 Task<Result<void>> CodedWriter::commit_moves() {
   ZS_PROBE("coding.members_checked");
-  if (is_borrowed_) {
+  if (lent_count_ > 0) {
     ZS_PROBE("coding.segment_borrowed");
-    ZS_CO_TRY(co_await commit_survivors(0, first_survivor_count_, SIZE_MAX));
+    ZS_CO_TRY(co_await commit_survivors(0, lent_count_, SIZE_MAX));
   }
-  ZS_CO_TRY(co_await commit_survivors(is_borrowed_ ? first_survivor_count_ : 0, plan_.survivor_count, kMovesPerCommit));
+  ZS_CO_TRY(co_await commit_survivors(lent_count_, plan_.survivor_count, kMovesPerCommit));
   ZS_PROBE("coding.segment_written");
   const CodingPolicy code{segment_.coding().data_count(), segment_.coding().parity_count()};
-  get_counter("zonestore_gc_coded_segments_total", "Coded segments that GC has written.", {{"code", format_coding_policy(code)}}).Increment();
+  get_counter("zonestore_gc_coded_segments_total", "Coded segments that GC has written.",
+              {{"code", format_coding_policy(code)}})
+      .Increment();
   co_return {};
 }
 

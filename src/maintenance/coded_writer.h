@@ -15,20 +15,21 @@ namespace zonestore {
 struct ListedVictim {
   pb::Segment segment;
   std::vector<Survivor> survivors;
+  bool has_other_references = false;  // It is not free when this range has left it.
 };
 
 // Returns `policy` with the smallest data_count that holds the survivors, or with its own. Returns nothing if three
 // replicas take no more zones, or the first survivor cannot be coded.
-std::optional<CodingPolicy> fit_coding_policy(const MaintenanceContext& context, CodingPolicy policy,
-                                              std::span<const ListedVictim> victims);
+Task<std::optional<CodingPolicy>> fit_coding_policy(const MaintenanceContext& context, CodingPolicy policy,
+                                                    std::span<const ListedVictim> victims);
 
 // Moves the live chunks of a group of victims into one new coded segment. What does not fit joins a later group.
 //
 // No move is logged before every member is durable and checked. So a failure before then leaves only orphans, and the
 // victims keep all their replicas until the last of their moves has committed.
 //
-// If it gets no zones of ZONE_CLASS_OVERFLOW, it borrows them on the targets of the first victim, provided that this is
-// coded and will be empty. That victim's moves then commit together.
+// If it gets no zones of ZONE_CLASS_OVERFLOW, it borrows them on the targets of the victims that it empties, with a
+// narrower code if those are too few. The moves of those victims then commit together.
 class CodedWriter {
  public:
   // Victims are emptied in their order. Writers that share `allocation_mutex` do not divide the last zones, which would
@@ -46,7 +47,9 @@ class CodedWriter {
     return plan_.records[(member_index * plan_.row_count) + row_index];
   }
   Task<> describe_records();
-  Task<Result<AllocatedSegment>> allocate_members(CodingPolicy policy);
+  Task<> merge_victims();
+  Task<Result<AllocatedSegment>> plan_and_allocate(CodingPolicy policy, uint32_t block_size);
+  Task<Result<AllocatedSegment>> borrow_members(PlacementHint hint);
   uint32_t get_freed_percent() const;
   Task<Result<void>> write_members(uint32_t planned_block_size);
   Task<Result<void>> write_data_member(pb::Replica member);
@@ -57,13 +60,13 @@ class CodedWriter {
   const MaintenanceContext& context_;
   const SegmentReleaser& releaser_;
   Semaphore& allocation_mutex_;
+  std::vector<ListedVictim> listed_victims_;  // merge_victims() takes their survivors.
   std::map<SegmentId, pb::Segment> victims_;
   std::vector<Survivor> survivors_;
-  SegmentId first_victim_id_ = 0;
-  size_t first_survivor_count_ = 0;  // Of the first victim.
+  std::vector<size_t> end_indexes_;  // For each listed victim, the end of its part of survivors_.
   RowPlan plan_;
-  pb::Segment segment_;  // The output. Its replicas are in the order of their member indexes.
-  bool is_borrowed_ = false;
+  pb::Segment segment_;    // The output. Its replicas are in the order of their member indexes.
+  size_t lent_count_ = 0;  // The first survivors, whose victims repay the borrowed zones.
   bool has_failed_member_ = false;
 };
 

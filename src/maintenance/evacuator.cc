@@ -35,8 +35,9 @@ Task<Result<void>> Evacuator::evacuate_chunks(const VictimGroup& group) {
   const TimePoint start_time = context_.runtime.get_time();
   const auto registration = context_.register_copy();
   const pb::Segment& leader = group.victims.front();
-  // The survivors of coded victims get replicas if they are few.
-  const OutputKey key = group.key.is_coded && !group.is_conversion ? make_output_key(context_, leader) : group.key;
+  // The survivors of a coded group get replicas if they are few.
+  const OutputKey key =
+      group.key.is_coded ? OutputKey{.target_ids = make_output_key(context_, leader).target_ids} : group.key;
   const auto output_count = group.key.is_coded
                                 ? static_cast<size_t>(std::clamp(count_spare_zones(context_.space, key), 1.0,
                                                                  std::max(1.0, std::ceil(group.zone_count))))
@@ -44,7 +45,8 @@ Task<Result<void>> Evacuator::evacuate_chunks(const VictimGroup& group) {
   SurvivorWriter writer(context_, releaser_, key, table_.get_layouts());
   table_.refresh_policy();
   // A group with a deferred replica was planned for two local copies.
-  const std::optional<CodingPolicy> policy = key.deferred_target_id ? std::nullopt : table_.get_output_policy(leader);
+  std::optional<CodingPolicy> policy = key.deferred_target_id ? std::nullopt : table_.get_output_policy(leader);
+  if (group.is_conversion) policy = table_.get_conversion_policy();
   // Replicas of a group that was planned for a code could take more zones than it frees.
   if (group.key.is_coded && !policy) co_return make_error(ErrorCode::kNoSpace, "no coded segment can be placed");
   const bool frees_victim = frees_first_victim(group);
@@ -71,13 +73,15 @@ Task<Result<void>> Evacuator::evacuate_chunks(const VictimGroup& group) {
     thread_local auto& victim_counter =
         get_counter("zonestore_gc_victims_total", "Segments whose survivors GC has copied.");
     victim_counter.Increment();
-    victims.push_back({victim, std::move(lists[index]->survivors)});
+    victims.push_back({victim, std::move(lists[index]->survivors), table_.get_quota().has_other_references(victim)});
   }
-  if (const auto fitted = policy ? fit_coding_policy(context_, *policy, victims) : std::nullopt) {
+  std::optional<CodingPolicy> fitted;
+  if (policy) fitted = co_await fit_coding_policy(context_, *policy, victims);
+  if (fitted) {
     ZS_CO_TRY(co_await write_coded_segment(*fitted, std::move(victims)));
   } else if (!group.is_conversion) {
     if (policy) co_await writer.allocate_outputs(output_count, frees_victim);
-    for (auto& [victim, survivors] : victims) writer.add_victim(std::move(victim), std::move(survivors));
+    for (ListedVictim& victim : victims) writer.add_victim(std::move(victim.segment), std::move(victim.survivors));
     ZS_CO_TRY(co_await writer.copy_survivors());
   }
   if (const std::optional<SegmentId> segment_id = writer.find_oversized_victim()) table_.mark_oversized(*segment_id);

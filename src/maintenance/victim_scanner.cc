@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kMinEvictionInterval = 100ms;
 // Index blocks are copied through the gateway, and merges free most of them anyway.
 constexpr double kMaxCheckpointUtilization = 0.5;
+// With small zones, the conversions of a whole tail would need more than the free zones, and then free many at once.
+constexpr double kMaxTailConversionCount = 2;
 
 // The garbage of segments whose live records can share an output.
 struct Garbage {
@@ -25,7 +27,7 @@ struct Garbage {
 }  // namespace
 
 OutputKey choose_group_key(const VictimTable& table, const TripleCounts& triples, const pb::Segment& victim) {
-  if (victim.has_coding() && table.get_output_policy(victim)) return {.is_coded = true};
+  if (table.is_coded_candidate(victim) && table.get_output_policy(victim)) return {.is_coded = true};
   return triples.choose_destination(victim);
 }
 
@@ -35,6 +37,7 @@ struct VictimScanner::ScanResult {
   Candidates candidates;
   uint64_t tail_garbage = 0;          // The dead records of the log segments in the root.
   double tail_reclaimable_count = 0;  // In segments.
+  double tail_conversion_count = 0;   // The coded segments that the tail would fill.
 };
 
 Task<Candidates> VictimScanner::find_candidates() {
@@ -63,7 +66,9 @@ Task<Candidates> VictimScanner::find_candidates() {
       headroom.bytes == 0 && (scan.candidates.victims.empty() || reclaimable_bytes == 0) && scan.tail_garbage > 0;
   const double garbage_segment_count = scan.chunk_garbage.segment_count + scan.index_garbage.segment_count;
   const bool is_tail_sparse = headroom.needs_collection && scan.tail_reclaimable_count > 1 + garbage_segment_count;
-  if ((is_exhausted || is_tail_sparse) && scan.tail_garbage != evicted_tail_garbage_ && now >= next_eviction_time_) {
+  const bool has_new_garbage = (is_exhausted || is_tail_sparse) && scan.tail_garbage != evicted_tail_garbage_;
+  const bool is_tail_convertible = headroom.needs_collection && scan.tail_conversion_count >= kMaxTailConversionCount;
+  if ((has_new_garbage || is_tail_convertible) && now >= next_eviction_time_) {
     ZS_PROBE("gc.checkpoint_requested");
     context_.range.request_checkpoint();
     evicted_tail_garbage_ = scan.tail_garbage;
@@ -75,7 +80,7 @@ Task<Candidates> VictimScanner::find_candidates() {
 void VictimScanner::evaluate_segment(const pb::Segment& segment, ScanResult& scan) {
   const SegmentId segment_id = segment.segment_id();
   if (segment.record_limit() > 0) triples_.add_segment(segment);
-  add_conversion(segment, scan.candidates.conversions);
+  add_conversion(segment, scan);
   if (!context_.range.is_primary(segment)) return;
   const std::optional<PeerUsage> peers = shared_.get_peer_usage(segment);
   if (!peers) return;
@@ -112,16 +117,24 @@ void VictimScanner::evaluate_segment(const pb::Segment& segment, ScanResult& sca
 }
 
 // Each range converts its own records of a shared segment, so that each fills whole outputs.
-void VictimScanner::add_conversion(const pb::Segment& segment, ConversionPool& conversions) const {
+void VictimScanner::add_conversion(const pb::Segment& segment, ScanResult& scan) const {
   const SegmentId segment_id = segment.segment_id();
   const std::optional<CodingPolicy> policy = table_.get_conversion_policy();
-  if (!policy || segment.has_coding() || !table_.is_groupable(segment) || context_.is_in_use(segment_id)) return;
-  conversions.add_segment({.segment_id = segment_id,
-                           .age_class = context_.range.get_age_class(segment_id),
-                           .data_time_ms = segment.data_time_ms(),
-                           .zone_count = table_.get_live_zone_count(segment),
-                           .record_count = context_.range.get_index().get_segment_usage(segment_id).record_count},
-                          *policy);
+  if (!policy || segment.has_coding() || !table_.is_groupable(segment) || table_.is_conversion_postponed(segment))
+    return;
+  if (context_.is_in_use(segment_id)) {
+    if (segment.kind() == pb::SEGMENT_KIND_LOG)
+      scan.tail_conversion_count += table_.get_live_zone_count(segment) / policy->data_count;
+    return;
+  }
+  if (table_.must_borrow() && table_.get_quota().has_other_references(segment)) return;
+  scan.candidates.conversions.add_segment(
+      {.segment_id = segment_id,
+       .age_class = context_.range.get_age_class(segment_id),
+       .data_time_ms = segment.data_time_ms(),
+       .zone_count = table_.get_live_zone_count(segment),
+       .record_count = context_.range.get_index().get_segment_usage(segment_id).record_count},
+      *policy);
 }
 
 void VictimScanner::add_candidate(const pb::Segment& segment, double utilization, CandidateMap& candidates) const {
@@ -130,7 +143,7 @@ void VictimScanner::add_candidate(const pb::Segment& segment, double utilization
   Victim victim{segment_id, compute_victim_score(context_.config.victim_policy, utilization, age_ms),
                 table_.get_live_fraction(segment), segment.record_limit()};
   const OutputKey key = choose_group_key(table_, triples_, segment);
-  if (segment.has_coding()) {
+  if (table_.is_coded_candidate(segment)) {
     // Coded victims on any targets share a key, so one that relieves no target would block the others.
     if (sum_pressures(context_.space, RedundancyScheme(segment).list_target_ids()) == 0) return;
     const uint32_t data_count = table_.get_output_policy(segment).value_or(CodingPolicy{.data_count = 1}).data_count;

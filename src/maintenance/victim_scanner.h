@@ -41,7 +41,7 @@ class VictimScanner {
   struct ScanResult;
 
   void evaluate_segment(const pb::Segment& segment, ScanResult& scan);
-  void add_conversion(const pb::Segment& segment, ConversionPool& conversions) const;
+  void add_conversion(const pb::Segment& segment, ScanResult& scan) const;
   void add_candidate(const pb::Segment& segment, double utilization, CandidateMap& candidates) const;
 
   const MaintenanceContext& context_;

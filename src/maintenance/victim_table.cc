@@ -14,6 +14,7 @@ constexpr Duration kMinCodingDelay = 50ms;
 constexpr Duration kMaxCodingDelay = 5s;
 // Running evacuations take the last free zones for a moment. A narrower code would have to be rewritten later.
 constexpr Duration kNarrowingDelay = 1s;
+constexpr Duration kLoanDelay = 5s;  // Longer than a cluster takes to report that it is full.
 // Above this, a victim must free more bytes than the keys of its moves add to the index.
 constexpr double kMaxUnconditionalUtilization = 0.85;
 
@@ -50,7 +51,7 @@ double VictimTable::get_utilization(const pb::Segment& segment, const PeerUsage&
   const RedundancyScheme scheme(segment);
   double utilization = get_live_fraction(segment, peers);
   // A wider code gains zones even without garbage.
-  if (scheme.is_coded()) {
+  if (is_coded_candidate(segment)) {
     const std::optional<CodingPolicy> policy = get_output_policy(segment);
     const double output_ratio =
         policy ? static_cast<double>(policy->get_member_count()) / policy->data_count : kReplicaCount;
@@ -65,7 +66,8 @@ double VictimTable::get_utilization(const pb::Segment& segment, const PeerUsage&
       std::ranges::count_if(segment.replicas(), std::bind_front(is_collectable, std::cref(context_)));
   const int replica_count = scheme.get_replica_count();
   if (zone_count == replica_count) return utilization;
-  const int copy_count = replica_count - (make_output_key(context_, segment).deferred_target_id ? 1 : 0);
+  const int copy_count =
+      replica_count - (!is_coded_candidate(segment) && make_output_key(context_, segment).deferred_target_id ? 1 : 0);
   return zone_count == 0 ? 1 : utilization * copy_count / static_cast<double>(zone_count);
 }
 
@@ -107,19 +109,26 @@ void VictimTable::refresh_policy() {
   const CodingPolicy previous_policy = std::exchange(policy_, may_code ? context_.get_coding_policy() : CodingPolicy());
   const size_t domain_count = policy_.is_off() ? 0 : context_.placement.count_member_domains(pb::ZONE_CLASS_OVERFLOW);
   const TimePoint now = context_.runtime.get_time();
-  const bool awaits_zones = policy_ == previous_policy && conversion_policy_ &&
-                            domain_count < conversion_policy_->get_member_count() &&
-                            now < placeable_time_ + kNarrowingDelay;
+  const bool awaits_zones = policy_ == previous_policy && free_policy_ &&
+                            domain_count < free_policy_->get_member_count() && now < placeable_time_ + kNarrowingDelay;
   if (!awaits_zones) {
-    conversion_policy_ = limit_member_count(policy_, domain_count);
+    free_policy_ = limit_member_count(policy_, domain_count);
     placeable_time_ = now;
   }
-  can_convert_ = conversion_policy_ && !awaits_zones;
+  has_free_zones_ = free_policy_ && !awaits_zones;
+  const bool may_borrow = !free_policy_ && !policy_.is_off() && now >= next_loan_time_;
+  loan_policy_ =
+      limit_member_count(policy_, may_borrow ? context_.placement.count_member_domains(pb::ZONE_CLASS_RECLAIM) : 0);
+}
+
+void VictimTable::delay_loans() {
+  next_loan_time_ = context_.runtime.get_time() + kLoanDelay;
+  loan_policy_.reset();
 }
 
 std::optional<CodingPolicy> VictimTable::get_output_policy(const pb::Segment& victim) const {
-  std::optional<CodingPolicy> policy = conversion_policy_;
-  if (!victim.has_coding()) return can_convert_ ? policy : std::nullopt;
+  std::optional<CodingPolicy> policy = free_policy_;
+  if (!victim.has_coding()) return has_free_zones_ ? policy : std::nullopt;
   const double zone_count = get_live_zone_count(victim);
   if (policy != policy_) {
     const size_t lender_count = std::ranges::count_if(victim.replicas(), [&](const pb::Replica& member) {
@@ -137,6 +146,11 @@ std::optional<CodingPolicy> VictimTable::get_output_policy(const pb::Segment& vi
                                                  policy->parity_count, policy->data_count));
   }
   return policy;
+}
+
+bool VictimTable::is_conversion_postponed(const pb::Segment& segment) const {
+  return free_policy_ && is_groupable(segment) && fits_as_replicas(context_.space.get_cluster_space()) &&
+         (context_.runtime.get_unix_time_ms() - segment.data_time_ms()) * 1ms < context_.config.min_conversion_age;
 }
 
 void VictimTable::record_coded_output(bool is_written) {

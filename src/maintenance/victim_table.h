@@ -57,15 +57,24 @@ class VictimTable {
   void delay_relocation();
   bool is_relocation_delayed() const { return context_.runtime.get_time() < next_relocation_time_; }
 
-  // Reads the policy and the targets' free zones, on which the next three methods depend.
+  // Reads the policy and the targets' free zones, on which the following methods depend.
   void refresh_policy();
   // Returns the policy, with data_count lowered to what the failure domains with free zones have recently held. Returns
   // nothing if coding is off, delayed, or not in the range's cluster version, or if too few domains remain.
-  std::optional<CodingPolicy> get_conversion_policy() const { return conversion_policy_; }
-  // Whether that code has its zones now.
-  bool can_convert() const { return can_convert_; }
+  std::optional<CodingPolicy> get_conversion_policy() const { return free_policy_ ? free_policy_ : loan_policy_; }
+  // Whether that code has its zones now, or may borrow them.
+  bool can_convert() const { return has_free_zones_ || must_borrow(); }
+  bool must_borrow() const { return loan_policy_.has_value(); }
+  // Conversions do not borrow during this delay, and so do not count as reclaimable space.
+  void delay_loans();
   // Returns the code for the survivors of `victim`. A coded one may also borrow a zone on each of its own targets.
   std::optional<CodingPolicy> get_output_policy(const pb::Segment& victim) const;
+  // True if GC converts the replicated segment only as a victim. See MaintenanceConfig::min_conversion_age.
+  bool is_conversion_postponed(const pb::Segment& segment) const;
+  // True if the segment competes with other victims by the cost of a coded output, even if that cannot be placed now.
+  bool is_coded_candidate(const pb::Segment& segment) const {
+    return segment.has_coding() || (has_free_zones_ && is_conversion_postponed(segment));
+  }
   // After a failure GC writes replicas, for a time that doubles with each further one.
   void record_coded_output(bool is_written);
 
@@ -82,10 +91,12 @@ class VictimTable {
   TimePoint next_relocation_time_;
   TimePoint next_coding_time_;
   Duration coding_delay_{};
-  CodingPolicy policy_;  // Off while GC must not code.
-  std::optional<CodingPolicy> conversion_policy_;
-  TimePoint placeable_time_;  // When conversion_policy_ last had its zones.
-  bool can_convert_ = false;
+  CodingPolicy policy_;                      // Off while GC must not code.
+  std::optional<CodingPolicy> free_policy_;  // For zones of ZONE_CLASS_OVERFLOW.
+  TimePoint placeable_time_;                 // When it last had those.
+  bool has_free_zones_ = false;
+  std::optional<CodingPolicy> loan_policy_;  // Only without free_policy_.
+  TimePoint next_loan_time_;
 };
 
 }  // namespace zonestore

@@ -11,10 +11,15 @@ inline uint64_t get_usable_bytes(const pb::ClusterSpace& space) {
   return space.capacity_bytes() - space.unplaceable_bytes();
 }
 
-// Whether three copies of all live data would exceed kFillCeiling.
+// Whether all live data with its full redundancy would exceed kFillCeiling.
 inline bool exceeds_fill_ceiling(const pb::ClusterSpace& space) {
   return static_cast<double>(space.live_bytes() + space.missing_bytes()) >
          kFillCeiling * static_cast<double>(get_usable_bytes(space));
+}
+
+// Whether the live data would stay below kFillCeiling without erasure coding.
+inline bool fits_as_replicas(const pb::ClusterSpace& space) {
+  return 3 * static_cast<double>(space.data_bytes()) <= kFillCeiling * static_cast<double>(space.capacity_bytes());
 }
 
 // True if a complete repair leaves most of the space that is not live to ingest. It then runs at any fill.

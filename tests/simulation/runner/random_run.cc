@@ -44,6 +44,7 @@ void enable_coding(Random& random, RunConfig& config, bool fills_cluster) {
   ClusterConfig& cluster = config.cluster;
   const CodingPolicy policy = random.draw_value<CodingPolicy>({{2, 2}, {4, 2}, {3, 3}});
   cluster.coding_policy = policy;
+  cluster.gateway.maintenance.min_conversion_age = cluster.gateway.range.max_tail_age / 2;
   config.switches_coding = random.draw_boolean(0.5);
   cluster.failure_domain_count =
       std::max<size_t>(5, policy.data_count + policy.parity_count + random.draw_integer(0, 2));

@@ -44,6 +44,16 @@ class CodedSpaceTest : public CodedSegmentTest {
     });
   }
 
+  // Leaves too few for ZONE_CLASS_OVERFLOW.
+  void limit_free_zones() {
+    for (Node* target : cluster.get_nodes(Role::kTarget)) {
+      target->process.crash_process();
+      disable_empty_zones(*target, /*kept_count=*/5);
+      target->process.start_process();
+      simulator.run_for(3s);
+    }
+  }
+
   void expect_all_objects() { EXPECT_EQ(run_task(read_all_objects(10s)).size(), keys.size()); }
 
   std::vector<std::string> keys;
@@ -78,27 +88,22 @@ class UnevenCodedSpaceTest : public CodedSpaceTest {
 
 // Two failure domains have twice the capacity, which would hold replicas, but not a second member.
 TEST_F(UnevenCodedSpaceTest, ReportsAFullClusterAlthoughLargeDomainsHaveFreeZones) {
-  add_objects();
+  constexpr size_t kReplicatedObjectCount = 8 * 64;  // In all zones.
+  EXPECT_GT(add_objects(), kReplicatedObjectCount);
   simulator.run_for(1s);
   const pb::ClusterStatus status = get_status();
-  EXPECT_GT(status.free_bytes(), status.capacity_bytes() / 5);
   EXPECT_THAT(status.problems(),
               testing::Contains(testing::Property(&pb::ClusterStatus::Problem::code, "capacity_missing")));
 }
 
-// Every target has a member of each segment, and too few free zones for ZONE_CLASS_OVERFLOW.
+// Every target has a member of each segment.
 class CodedBorrowingTest : public CodedSpaceTest {
  protected:
   CodedBorrowingTest()
       : CodedSpaceTest([](ClusterConfig& config) { config.target_count = config.failure_domain_count = 6; }) {
     add_objects(360);
     simulator.run_for(20s);
-    for (Node* target : cluster.get_nodes(Role::kTarget)) {
-      target->process.crash_process();
-      disable_empty_zones(*target, /*kept_count=*/5);
-      target->process.start_process();
-      simulator.run_for(3s);
-    }
+    limit_free_zones();
   }
 
   void expect_recovery() {
@@ -129,12 +134,49 @@ TEST_F(CodedBorrowingTest, NextOwnerReturnsTheZonesOfAnInterruptedEvacuation) {
   expect_recovery();
 }
 
+class ReplicatedFullClusterTest : public CodedSpaceTest {
+ protected:
+  ReplicatedFullClusterTest() : CodedSpaceTest([](ClusterConfig& config) { config.coding_policy = {}; }) {}
+};
+
+TEST_F(ReplicatedFullClusterTest, FirstConversionBorrowsItsZones) {
+  add_objects(300);
+  simulator.run_for(10s);
+  limit_free_zones();
+  ASSERT_TRUE(run_task(cluster.get_admin_client().set_coding_policy(kPolicy)));
+  simulator.run_for(20s);
+  EXPECT_GT(probe_counts["coding.segment_borrowed"], 0);
+  EXPECT_GT(get_status().coded_user_bytes(), 0.9 * 300 * kChunkSize);
+  EXPECT_EQ(add_objects(100), 100);
+  expect_all_objects();
+}
+
+class PostponedConversionTest : public CodedSpaceTest {
+ protected:
+  PostponedConversionTest()
+      : CodedSpaceTest([](ClusterConfig& config) { config.gateway.maintenance.min_conversion_age = 60s; }) {}
+};
+
+TEST_F(PostponedConversionTest, YoungDataWaitsWhileItsReplicasFit) {
+  add_objects(60);
+  simulator.run_for(30s);
+  EXPECT_EQ(get_status().coded_user_bytes(), 0);
+  simulator.run_for(40s);
+  EXPECT_GE(get_status().coded_user_bytes(), 48 * kChunkSize);
+}
+
+TEST_F(PostponedConversionTest, YoungDataIsCodedOnceItsReplicasWouldNotFit) {
+  EXPECT_EQ(add_objects(800), 800);
+  simulator.run_for(5s);
+  EXPECT_GT(get_status().coded_user_bytes(), 0.95 * 800 * kChunkSize);
+}
+
 class CodedSplitTest : public CodedSpaceTest {
  protected:
   CodedSplitTest()
       : CodedSpaceTest([](ClusterConfig& config) {
           config.coding_policy = {};
-          config.geometry.zone_count = 128;
+          config.geometry.zone_count = 256;  // Under pressure, GC may also write narrower segments.
           config.controller.balancer = {.split_index_bytes = 24 << 10,
                                         .merge_index_bytes = 20 << 10,
                                         .merge_delay = 2s,
