@@ -38,7 +38,8 @@ void fuzz_input(std::string_view input) {
        {request, environment.sign_request(signable_request, environment.root_credentials, hash)}) {
     pugi::xml_document document;
     const std::string body = environment.send_request(sent);
-    ZS_CHECK(parse_xml(document, body, "Error") || parse_xml(document, body, "DeleteResult"));
+    ZS_CHECK(parse_xml(document, body, "Error") || parse_xml(document, body, "ErrorResponse") ||
+             parse_xml(document, body, "DeleteResult"));
   }
 }
 
