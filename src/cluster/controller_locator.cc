@@ -2,6 +2,7 @@
 
 #include "cluster/coordinator_keys.h"
 #include "cluster/jitter.h"
+#include "cluster/thread_group.h"
 #include "protocol/controller.pb.h"
 
 namespace zonestore {
@@ -18,9 +19,10 @@ constexpr int kReloadDelayPerLatency = 10;
 }  // namespace
 
 Task<Result<std::string>> ControllerLocator::find_controller() {
+  if (current_address_.empty() && group_ != nullptr) addresses_ = group_->get_controller_addresses();
   if (current_address_.empty() && failure_count_ >= addresses_.size()) {
     failure_count_ = 0;
-    if (scope_.empty() && environment_.runtime.get_time() >= next_load_time_) scope_.spawn(load_addresses());
+    if (try_start_load()) scope_.spawn(load_addresses());
     co_await changed_.wait_for(environment_.runtime, draw_retry_delay());
   }
   if (current_address_.empty() && !addresses_.empty()) current_address_ = addresses_[next_index_++ % addresses_.size()];
@@ -56,8 +58,17 @@ void ControllerLocator::set_active_controller(const std::string& address) {
   failure_count_ = 0;
   failed_round_count_ = 0;
   // An election normally ends, and its winner contacts this node, before the next load.
-  if (!addresses_.empty()) next_load_time_ = environment_.runtime.get_time() + kReloadInterval + retry_delay_extension_;
+  if (!addresses_.empty() || group_ != nullptr)
+    next_load_time_ = environment_.runtime.get_time() + kReloadInterval + retry_delay_extension_;
   changed_.notify_all();
+}
+
+bool ControllerLocator::try_start_load() {
+  const TimePoint now = environment_.runtime.get_time();
+  if (!scope_.empty() || now < next_load_time_) return false;
+  if (addresses_.empty()) return true;
+  next_load_time_ = now + kReloadInterval + retry_delay_extension_;
+  return group_ == nullptr || group_->try_start_controller_load(now, next_load_time_);
 }
 
 Task<> ControllerLocator::load_addresses() {
@@ -76,6 +87,7 @@ Task<> ControllerLocator::load_addresses() {
   }
   addresses_.clear();
   for (const CoordinatorEntry& entry : *entries) addresses_.push_back(entry.value);
+  if (group_ != nullptr) group_->set_controller_addresses(addresses_);
   const TimePoint now = environment_.runtime.get_time();
   next_load_time_ =
       now + kReloadInterval + std::max(retry_delay_extension_, kReloadDelayPerLatency * (now - start_time));

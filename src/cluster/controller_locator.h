@@ -9,11 +9,15 @@
 
 namespace zonestore {
 
+class ThreadGroup;
+
 // Finds the active controller by trying each registered controller in turn. It caches their addresses, so that the
 // loss of a controller does not send every node to etcd.
 class ControllerLocator {
  public:
-  explicit ControllerLocator(NodeEnvironment environment) : environment_(environment) {}
+  // The threads of the optional `group` share the addresses.
+  explicit ControllerLocator(NodeEnvironment environment, ThreadGroup* group = nullptr)
+      : environment_(environment), group_(group) {}
 
   // Sends `request` to one controller. After an error without kAwaitsReportsDetail, the next call tries another one.
   template <typename Request, typename Response>
@@ -42,9 +46,11 @@ class ControllerLocator {
   void record_failure(const std::string& address);
   // The refusal of a standby says nothing about the cause, so this adds the last other error to it.
   Error add_cause(const std::string& address, Error error);
+  bool try_start_load();
   Task<> load_addresses();
 
   NodeEnvironment environment_;
+  ThreadGroup* group_;
   std::vector<std::string> addresses_;
   std::string current_address_;
   std::string load_error_ = "etcd has not answered";

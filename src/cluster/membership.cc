@@ -39,11 +39,12 @@ Membership::Membership(NodeEnvironment environment, MembershipConfig config)
     : environment_(environment),
       config_(std::move(config)),
       interval_(kHeartbeatTimeout),
-      locator_(environment),
+      locator_(environment, config_.group.get()),
       links_(environment,
              {.on_failure = [this] { schedule_early_heartbeat(kMaxUrgentHeartbeatDelay, kMinLinkReportInterval); },
               .on_reply = [this](const pb::ProbeNodeResponse& reply) { readiness_.record_probe_response(reply); }}),
-      readiness_(environment, map_, links_, config_.role, compute_node_id(config_.name)),
+      readiness_(environment, map_, links_, config_.role, compute_node_id(config_.name), config_.group.get(),
+                 config_.thread_index),
       map_relay_(environment.transport) {
   environment_.runtime.reference_time.require_reading();
   if (config_.group) config_.group->add_thread(config_.thread_index, environment_.transport.get_address());

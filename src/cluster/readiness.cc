@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kDecisionLifetime = 1s;
 constexpr Duration kIdleDelay = 1500ms;
 constexpr Duration kCheckInterval = 500ms;  // Every second check starts probes.
+constexpr Duration kResultPollInterval = 100ms;
 constexpr int kRequiredCheckCount = 3;
 constexpr size_t kMaxSampleSize = 8;
 constexpr size_t kTargetsPerDomain = 2;
@@ -73,12 +74,28 @@ Task<> Readiness::monitor_links() {
     co_await late_request_.wait_for(runtime, kIdleDelay);
     // The first checks have no evidence yet, so they cannot end an isolation that the controller has decided.
     for (int check_count = 0; runtime.get_time() >= decision_expiry_time_; ++check_count) {
+      if (!share_result()) {
+        check_count = -1;
+        co_await runtime.sleep_for(kResultPollInterval);
+        continue;
+      }
       const bool is_connected = co_await check_links(/*starts_probes=*/check_count % 2 == 0);
       if (runtime.get_time() >= decision_expiry_time_ && check_count > (is_connected ? kRequiredCheckCount : 0))
         set_isolated(!is_connected);
+      share_result();
       co_await runtime.sleep_for(kCheckInterval);
     }
   }
+}
+
+bool Readiness::share_result() {
+  if (group_ == nullptr) return true;
+  const TimePoint now = environment_.runtime.get_time();
+  const ThreadGroup::LinkCheck check =
+      group_->share_link_check({thread_index_, now + 2 * kCheckInterval, is_isolated_, misses_owners_}, now);
+  misses_owners_ = check.misses_owners;
+  set_isolated(check.is_isolated);
+  return check.thread_index == thread_index_;
 }
 
 Task<bool> Readiness::check_links(bool starts_probes) {

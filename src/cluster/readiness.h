@@ -5,19 +5,27 @@
 
 #include "cluster/cluster_map.h"
 #include "cluster/link_monitor.h"
+#include "cluster/thread_group.h"
 
 namespace zonestore {
 
 // Tells whether load balancers should avoid a gateway thread. A controller that reaches etcd decides that: see
-// select_exclusions(). Without one, the thread tests its own links, and is isolated in these cases:
+// select_exclusions(). Without one, one of the gateway's threads tests the links, and all are isolated in these cases:
 // - A target says that the controller has declared the gateway down.
 // - It reaches no target, or only a minority of the failure domains and no etcd.
 // - It reaches no other owner of a range, while a target reaches one that has no such fault.
 // The result is a hint, on which no data depends.
 class Readiness {
  public:
-  Readiness(NodeEnvironment environment, const ClusterMap& map, LinkMonitor& links, pb::NodeRole role, uint32_t node_id)
-      : environment_(environment), map_(map), links_(links), role_(role), node_id_(node_id) {}
+  Readiness(NodeEnvironment environment, const ClusterMap& map, LinkMonitor& links, pb::NodeRole role, uint32_t node_id,
+            ThreadGroup* group, uint32_t thread_index)
+      : environment_(environment),
+        map_(map),
+        links_(links),
+        role_(role),
+        node_id_(node_id),
+        group_(group),
+        thread_index_(thread_index) {}
 
   void record_response(const pb::HeartbeatResponse& response);
   // A target only relays the controller's decision.
@@ -29,6 +37,8 @@ class Readiness {
 
  private:
   Task<> monitor_links();
+  // Returns whether this thread tests the links. Otherwise it adopts the result of the one that does.
+  bool share_result();
   Task<bool> check_links(bool starts_probes);
   Task<bool> is_partitioned_from_owners(std::string target_address, bool starts_probes);
   // Returns the first of `addresses` whose link has not failed, or an empty string.
@@ -40,6 +50,8 @@ class Readiness {
   LinkMonitor& links_;
   const pb::NodeRole role_;
   const uint32_t node_id_;
+  ThreadGroup* const group_;  // Optional.
+  const uint32_t thread_index_;
   bool is_isolated_ = false;
   bool misses_owners_ = false;
   int partitioned_check_count_ = 0;  // Consecutive.

@@ -69,4 +69,27 @@ bool ThreadGroup::is_late(uint32_t thread_index) const {
   return is_late_.at(thread_index);
 }
 
+ThreadGroup::LinkCheck ThreadGroup::share_link_check(const LinkCheck& check, TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  if (link_check_.thread_index == check.thread_index || now >= link_check_.expiry_time) link_check_ = check;
+  return link_check_;
+}
+
+void ThreadGroup::set_controller_addresses(std::vector<std::string> addresses) {
+  const std::scoped_lock lock(mutex_);
+  controller_addresses_ = std::move(addresses);
+}
+
+std::vector<std::string> ThreadGroup::get_controller_addresses() const {
+  const std::scoped_lock lock(mutex_);
+  return controller_addresses_;
+}
+
+bool ThreadGroup::try_start_controller_load(TimePoint now, TimePoint next_time) {
+  const std::scoped_lock lock(mutex_);
+  if (now < next_controller_load_time_) return false;
+  next_controller_load_time_ = next_time;
+  return true;
+}
+
 }  // namespace zonestore

@@ -10,10 +10,18 @@
 
 namespace zonestore {
 
-// What the Memberships of one gateway process share: one registration, one map, and the turns of one heartbeat.
+// What the Memberships of one gateway process share: one registration, one map, and the turns of periodic work.
 // Thread-safe. No method holds the lock for longer than a copy, so a stuck thread blocks no other.
 class ThreadGroup {
  public:
+  // The state of the thread that tests the links while no controller decides. See Readiness.
+  struct LinkCheck {
+    uint32_t thread_index = 0;
+    TimePoint expiry_time = TimePoint::min();
+    bool is_isolated = false;
+    bool misses_owners = false;
+  };
+
   explicit ThreadGroup(size_t thread_count) : addresses_(thread_count), is_late_(thread_count) {}
 
   void add_thread(uint32_t thread_index, std::string address);
@@ -35,6 +43,14 @@ class ThreadGroup {
   void set_late(uint32_t thread_index, bool is_late);
   bool is_late(uint32_t thread_index) const;
 
+  // Stores `check`, unless that of another thread has not expired. Returns the stored one.
+  LinkCheck share_link_check(const LinkCheck& check, TimePoint now);
+
+  void set_controller_addresses(std::vector<std::string> addresses);
+  std::vector<std::string> get_controller_addresses() const;
+  // Succeeds for one thread, and then for none until `next_time`.
+  bool try_start_controller_load(TimePoint now, TimePoint next_time);
+
  private:
   mutable std::mutex mutex_;
   std::vector<std::string> addresses_;
@@ -43,6 +59,9 @@ class ThreadGroup {
   ClusterMap map_;
   uint64_t round_ = 0;
   TimePoint round_time_;
+  LinkCheck link_check_;
+  std::vector<std::string> controller_addresses_;
+  TimePoint next_controller_load_time_;
 };
 
 }  // namespace zonestore
