@@ -8,7 +8,7 @@
 
 #include "base/result.h"
 #include "cluster/coordinator_keys.h"
-#include "runtime/task.h"
+#include "runtime/task_scope.h"
 
 namespace zonestore {
 
@@ -40,6 +40,17 @@ class Coordinator {
   virtual ~Coordinator() = default;
 
   virtual Task<Result<CoordinatorEntry>> read_key(std::string key) = 0;
+  // Returns at most 128 entries, in the order of `keys`. They need not be one snapshot.
+  virtual Task<Result<std::vector<CoordinatorEntry>>> read_keys(std::vector<std::string> keys) {
+    std::vector<Task<Result<CoordinatorEntry>>> reads;
+    reads.reserve(keys.size());
+    for (std::string& key : keys) reads.push_back(read_key(std::move(key)));
+    std::vector<CoordinatorEntry> entries;
+    for (Result<CoordinatorEntry>& entry : co_await when_all(std::move(reads))) {
+      ZS_CO_ASSIGN(entries.emplace_back(), std::move(entry));
+    }
+    co_return entries;
+  }
   // Returns one snapshot, in key order.
   virtual Task<Result<std::vector<CoordinatorEntry>>> read_prefix(std::string prefix) = 0;
   // The same for kBucketKeyPrefix, which may have any number of keys.

@@ -133,6 +133,23 @@ Task<Result<CoordinatorEntry>> EtcdCoordinator::read_key(std::string key) {
   co_return take_single_entry(std::move(key), std::move(page.entries));
 }
 
+Task<Result<std::vector<CoordinatorEntry>>> EtcdCoordinator::read_keys(std::vector<std::string> keys) {
+  Json request = make_logged_transaction();
+  for (const std::string& key : keys)
+    request["success"].push_back({{"request_range", {{"key", absl::Base64Escape(key)}}}});
+  ZS_CO_ASSIGN(const EtcdReply reply, co_await call_etcd({"/v3/kv/txn", request.dump()}));
+  const Json response = parse_json(reply.body);
+  const Json& results = get_field(response, "responses");
+  if (results.size() != keys.size())
+    co_return make_error(ErrorCode::kUnknownOutcome, "etcd response lacks results for key_count={}", keys.size());
+  std::vector<CoordinatorEntry> entries;
+  for (const Json& result : results) {
+    ZS_CO_ASSIGN(auto found, parse_entries(get_field(result, "response_range")));
+    entries.push_back(take_single_entry(std::move(keys[entries.size()]), std::move(found)));
+  }
+  co_return entries;
+}
+
 Task<Result<CoordinatorEntry>> EtcdCoordinator::poll_key(std::string key) {
   // Every gateway thread polls these two.
   if (!polls_ || (key != kCatalogRevisionKey && key != kRebuildKey)) return read_unlogged_key(std::move(key));

@@ -44,6 +44,7 @@ class EtcdCoordinator final : public Coordinator {
                                                          std::shared_ptr<SharedPolls> polls = nullptr);
 
   Task<Result<CoordinatorEntry>> read_key(std::string key) override;
+  Task<Result<std::vector<CoordinatorEntry>>> read_keys(std::vector<std::string> keys) override;
   Task<Result<std::vector<CoordinatorEntry>>> read_prefix(std::string prefix) override;
   Task<Result<std::vector<CoordinatorEntry>>> read_buckets() override { return bucket_cache_.read_buckets(); }
   Task<Result<void>> visit_key_suffixes(std::string prefix,

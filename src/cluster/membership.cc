@@ -364,7 +364,7 @@ void Membership::apply_shared_response(const pb::ShareResponseRequest& request) 
 Task<> Membership::monitor_coordinator() {
   while (true) {
     links_.test_link(kCoordinatorAddress);
-    co_await environment_.runtime.sleep_for(kCoordinatorCheckInterval);
+    co_await environment_.runtime.sleep_for(kCoordinatorCheckInterval + 2 * interval_extension_);
   }
 }
 

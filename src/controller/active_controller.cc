@@ -19,7 +19,8 @@ namespace {
 
 constexpr Duration kMaxPlannedChangeDuration = 3s;  // A longer one degrades the health.
 constexpr Duration kPollInterval = 500ms;
-constexpr size_t kMaxImmediateDeltaSize = 64;  // In map entries.
+constexpr Duration kSummaryIntervalPerRange = 40us;  // Exceeds a tick from 2,500 ranges on.
+constexpr size_t kMaxImmediateDeltaSize = 64;        // In map entries.
 // After an outage of etcd itself, the gateways need this long to notice that it has ended.
 constexpr Duration kCoordinatorRecoveryTime = 4s;
 // The watermarks of drives that a target no longer reports are kept up to this count, in case the drives return.
@@ -65,6 +66,7 @@ Task<> ActiveController::manage_cluster() {
   scope_.spawn(balancer_.balance_ranges());
   Runtime& runtime = state_.environment.runtime;
   TimePoint tick_time = runtime.get_time();
+  Duration summary_time{};
   detector_.check_members({});
   for (const pb::NodeRole role : {pb::NODE_ROLE_GATEWAY, pb::NODE_ROLE_TARGET}) {
     scope_.spawn(broadcaster_.broadcast_changes(role));
@@ -83,6 +85,8 @@ Task<> ActiveController::manage_cluster() {
     if (has_standby_) election_.set_sampled_addresses(link_sampler_.sample_addresses(state_, election_.get_links()));
     publish_targets(state_);
     assigner_.assign_ranges();
+    if (state_.uptime < summary_time + kSummaryIntervalPerRange * std::ssize(state_.ranges)) continue;
+    summary_time = state_.uptime;
     co_await runtime.wait_for_step();  // Each of these steps visits every member or range.
     update_summary();
   }

@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kMinNodesPerOverdueNode = 40;
 // Each range that opens sends a request to every target, so a round without a severe overload stops at this count.
 constexpr size_t kMaxChangedRangeCount = 32;
+constexpr Duration kIntervalPerRange = 80us;  // Each round visits every range several times.
 constexpr int kBurstRoundCount = 5;
 constexpr Duration kSampleTimeout = 300ms;
 constexpr int kAscendingKeyRoundsPerPeriod = 4;
@@ -27,7 +28,7 @@ Task<> Balancer::balance_ranges() {
   Runtime& runtime = state_.environment.runtime;
   TaskScope changes;
   while (true) {
-    co_await runtime.sleep_for(config_.interval);
+    co_await runtime.sleep_for(std::max(config_.interval, kIntervalPerRange * std::ssize(state_.ranges)));
     co_await runtime.wait_for_step();  // Each step visits every range.
     const ClusterSummary summary = summarize_cluster(state_);
     is_above_fill_ceiling_ = exceeds_fill_ceiling(make_cluster_space(state_, summary));

@@ -209,20 +209,22 @@ Task<> RangeAssigner::assign_batch(std::vector<Assignment> batch) {
 
 Task<Result<void>> RangeAssigner::commit_assignments(std::vector<Assignment> batch) {
   const Semaphore::Permit permit = co_await assignment_slots_.acquire(batch.size());
-  std::vector<Task<Result<CoordinatorEntry>>> reads;
-  reads.reserve(batch.size() + 1);
-  for (const Assignment& assignment : batch) {
-    reads.push_back(state_.environment.coordinator.read_key(make_root_key(assignment.range_id)));
-  }
-  reads.push_back(election_.verify_continuity());
-  const auto entries = co_await when_all(std::move(reads));
+  std::vector<std::string> keys;
+  keys.reserve(batch.size());
+  for (const Assignment& assignment : batch) keys.push_back(make_root_key(assignment.range_id));
+  Result<std::vector<CoordinatorEntry>> entries;
+  TaskScope reads;
+  reads.spawn([&]() -> Task<> { entries = co_await state_.environment.coordinator.read_keys(std::move(keys)); });
+  reads.spawn([&]() -> Task<> { std::ignore = co_await election_.verify_continuity(); });
+  co_await reads.join_tasks();
+  ZS_CO_TRY(entries);
 
   CoordinatorTransaction transaction;
   std::vector<pb::RangeRoot> roots;
   bool has_deleted_root = false;
   uint64_t failover_count = 0;
   for (size_t index = 0; index < batch.size(); ++index) {
-    ZS_CO_ASSIGN(const CoordinatorEntry entry, entries[index]);
+    const CoordinatorEntry& entry = (*entries)[index];
     has_deleted_root |= entry.revision == 0;
     if (entry.revision == 0) continue;
     ZS_CO_ASSIGN(pb::RangeRoot root, parse_entry<pb::RangeRoot>(entry));

@@ -82,6 +82,16 @@ class EtcdCoordinatorTest : public LoopbackTest {
   std::unique_ptr<EtcdCoordinator> etcd_;
 };
 
+TEST_F(EtcdCoordinatorTest, ReadsPresentAndAbsentKeysInTheGivenOrder) {
+  start_etcd(1);
+  const int64_t revision = await_value(etcd_->commit_transaction({.writes = {{"/a", "first"}, {"/c", "third"}}}));
+  const auto entries = await_value(etcd_->read_keys({"/c", "/b", "/a"}));
+  ASSERT_EQ(entries.size(), 3);
+  EXPECT_EQ(std::tuple(entries[0].value, entries[0].revision), std::tuple("third", revision));
+  EXPECT_EQ(std::tuple(entries[1].key, entries[1].revision), std::tuple("/b", 0));
+  EXPECT_EQ(entries[2].value, "first");
+}
+
 TEST_F(EtcdCoordinatorTest, ReadsManyPagesAsOneSnapshot) {
   constexpr int kKeyCount = 1000;
   start_etcd(1);
