@@ -160,21 +160,30 @@ def print_roofline(directory: Path) -> None:
     print(f"main job from the concurrent rates: {concurrent_rate / job_cost:.0f} appends/s")
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", type=Path)
-    parser.add_argument("name", help="the load's name, or roofline")
-    parser.add_argument("--timeline", type=int, metavar="SECONDS", help="print a timeline with this step instead")
-    arguments = parser.parse_args()
-    if arguments.name == "roofline":
-        print_roofline(arguments.directory)
-    elif arguments.timeline:
-        Run(arguments.directory, arguments.name).print_timeline(arguments.timeline)
+def print_report(directory: Path, name: str, timeline_step_s: int | None) -> None:
+    print(f"== {name}")
+    if name == "roofline":
+        print_roofline(directory)
+    elif timeline_step_s:
+        Run(directory, name).print_timeline(timeline_step_s)
     else:
-        run = Run(arguments.directory, arguments.name)
+        run = Run(directory, name)
         run.print_checks()
         run.print_faults()
         run.print_phases()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", type=Path)
+    parser.add_argument("names", nargs="*", help="the names of loads, or roofline; by default all")
+    parser.add_argument("--timeline", type=int, metavar="SECONDS", help="print a timeline with this step instead")
+    arguments = parser.parse_args()
+    names = sorted({path.stem for path in arguments.directory.glob("*/*.json")})
+    if any(arguments.directory.glob("*/roofline-*.log")):
+        names.insert(0, "roofline")
+    for name in arguments.names or names:
+        print_report(arguments.directory, name, arguments.timeline)
 
 
 if __name__ == "__main__":

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs one machine's part of a benchmark cluster. Run each step on every machine with your own remote execution tool.
 
-The cluster uses plaintext, so it belongs on an isolated network. machine_report.py evaluates the output directories.
+The cluster uses plaintext, so it belongs on an isolated network. machine_run.py runs all steps in order, and
+machine_report.py evaluates the output directories.
 """
 
 import argparse
@@ -29,28 +30,44 @@ SECRET_KEYS = ("cluster_secret", "access_key_id", "secret_access_key")
 PORTS = {"gateway": (7100, 7011), "target": (7002, 7012), "controller": (7003, 7013)}
 ROOFLINE_PORTS = {"sink": 7201, "read-sink": 7202, "relay": 7203, "read-relay": 7204, "forward": 7205}
 ROOFLINE_PHASES = {"appends": ["source"], "reads": ["read-source"], "both": ["source", "read-source"]}
-VEHICLES_PER_GATEWAY = 50_000
 FAULT_INTERVAL_S = 20
-# The role, the signal, the number of machines (None for all) and the seconds until their restart or resumption.
+
+
+@dataclass
+class Fault:
+    roles: tuple[str, ...]
+    signal_number: int
+    machine_count: int | None  # None for all.
+    duration_s: float | None  # Until the restart or resumption. None if the machine is destroyed.
+    max_boot_delay_s: float = 0
+    is_failure_domain: bool = False  # The machines are those of the first failure domain.
+
+
 FAULTS = {
-    "kill-gateway": ("gateway", signal.SIGKILL, 1, 8),
-    "pause-gateway": ("gateway", signal.SIGSTOP, 1, 8),
-    "kill-8-gateways": ("gateway", signal.SIGKILL, 8, 8),
-    "pause-8-gateways": ("gateway", signal.SIGSTOP, 8, 8),
-    "restart-all-gateways": ("gateway", signal.SIGKILL, None, 0),
-    "kill-2-targets": ("target", signal.SIGKILL, 2, 8),
-    "pause-2-targets": ("target", signal.SIGSTOP, 2, 8),
+    "kill-gateway": Fault(("gateway",), signal.SIGKILL, 1, 8),
+    "pause-gateway": Fault(("gateway",), signal.SIGSTOP, 1, 8),
+    "kill-8-gateways": Fault(("gateway",), signal.SIGKILL, 8, 8),
+    "pause-8-gateways": Fault(("gateway",), signal.SIGSTOP, 8, 8),
+    "restart-all-gateways": Fault(("gateway",), signal.SIGKILL, None, 0),
+    "kill-2-targets": Fault(("target",), signal.SIGKILL, 2, 8),
+    "pause-2-targets": Fault(("target",), signal.SIGSTOP, 2, 8),
+    "pause-failure-domain": Fault(("target",), signal.SIGSTOP, None, 25, is_failure_domain=True),
+    "kill-all-servers": Fault((*PORTS, "etcd"), signal.SIGKILL, None, 0, max_boot_delay_s=20),
+    "destroy-target": Fault(("target",), signal.SIGKILL, 1, None),
+    "destroy-2-targets": Fault(("target",), signal.SIGKILL, 2, None),
 }
 
 
 @dataclass
 class Layout:
     host: str
+    listen_host: str
     etcd_hosts: list[str]
     controller_hosts: list[str]
     gateway_hosts: list[str]
     target_hosts: list[str]
     client_hosts: list[str]
+    failure_domains: int
     drives: int
     drive_mib: int
     keepalive: bool
@@ -85,23 +102,24 @@ def format_urls(hosts: list[str], port: int, path: str = "") -> str:
 
 def format_config(layout: Layout, arguments: argparse.Namespace) -> str:
     settings: JsonObject = {"etcd_endpoints": format_urls(layout.etcd_hosts, 2379).split(",")}
-    settings |= layout.secrets | {"allow_plaintext": ["cluster", "etcd", "s3"], "gateway.s3_listen": "0.0.0.0:9000"}
+    settings |= layout.secrets | {"allow_plaintext": ["cluster", "etcd", "s3"]}
+    settings["gateway.s3_listen"] = f"{layout.listen_host}:9000"
     if supports_thread_ports():
         settings["gateway.s3_thread_port"] = 9001
     for role in layout.list_local_roles():
         settings |= {
             f"{role}.name": f"{role}-{layout.host}",
             f"{role}.advertise_host": layout.host,
-            f"{role}.listen": f"0.0.0.0:{PORTS[role][0]}",
-            f"{role}.metrics_listen": f"0.0.0.0:{PORTS[role][1]}",
+            f"{role}.listen": f"{layout.listen_host}:{PORTS[role][0]}",
+            f"{role}.metrics_listen": f"{layout.listen_host}:{PORTS[role][1]}",
         }
     if layout.host in layout.target_hosts:
-        settings["target.failure_domain"] = f"rack-{layout.target_hosts.index(layout.host) % arguments.failure_domains}"
+        settings["target.failure_domain"] = f"rack-{layout.target_hosts.index(layout.host) % layout.failure_domains}"
         settings |= {"target.drives": layout.list_drive_paths(), "target.drive_size": f"{layout.drive_mib}MiB"}
     return "\n".join([*(f"{key} = {json.dumps(value)}" for key, value in settings.items()), *arguments.settings, ""])
 
 
-def configure_machine(arguments: argparse.Namespace) -> None:
+def configure_machine(arguments: argparse.Namespace) -> Layout:
     arguments.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     arguments.config_path = str(arguments.directory.resolve() / "zonestore.toml")
     arguments.secrets = {key: os.environ[f"ZONESTORE_{key.upper()}"] for key in SECRET_KEYS}
@@ -112,6 +130,7 @@ def configure_machine(arguments: argparse.Namespace) -> None:
     Path(layout.config_path).write_text(format_config(layout, arguments))
     (arguments.directory / "layout.json").write_text(json.dumps(asdict(layout)))
     start_monitor(layout)
+    return layout
 
 
 def sleep_until(unix_s: float) -> None:
@@ -169,8 +188,8 @@ def start_nodes(layout: Layout) -> None:
         options = {
             "name": layout.host,
             "data-dir": f"{layout.data_directory}/etcd",
-            "listen-client-urls": "http://0.0.0.0:2379",
-            "listen-peer-urls": "http://0.0.0.0:2380",
+            "listen-client-urls": f"http://{layout.listen_host}:2379",
+            "listen-peer-urls": f"http://{layout.listen_host}:2380",
             "advertise-client-urls": f"http://{layout.host}:2379",
             "initial-advertise-peer-urls": f"http://{layout.host}:2380",
             "initial-cluster": ",".join(f"{host}=http://{host}:2380" for host in layout.etcd_hosts),
@@ -207,22 +226,33 @@ def erase_machine(layout: Layout, _arguments: argparse.Namespace) -> None:
         Path(path).unlink(missing_ok=True)
 
 
-def inject_faults(layout: Layout, arguments: argparse.Namespace) -> None:
-    for index, name in enumerate(arguments.faults):
-        role, signal_number, host_count, duration_s = FAULTS[name]
-        hosts = getattr(layout, f"{role}_hosts")
-        # Every machine draws the same victims.
-        if layout.host not in random.Random(index).sample(hosts, host_count or len(hosts)):
-            continue
-        sleep_until(arguments.start_at + index * FAULT_INTERVAL_S)
-        record_event(layout, name)
-        signal_daemon(layout, role, signal_number)
-        time.sleep(duration_s)
-        if signal_number == signal.SIGSTOP:
+def inject_fault(layout: Layout, name: str, seed: int, start_unix_s: float) -> None:
+    fault = FAULTS[name]
+    hosts = sorted({host for role in fault.roles for host in getattr(layout, f"{role}_hosts")})
+    if fault.is_failure_domain:
+        hosts = layout.target_hosts[:: layout.failure_domains]
+    # Every machine draws the same victims.
+    if layout.host not in random.Random(seed).sample(hosts, fault.machine_count or len(hosts)):
+        return
+    sleep_until(start_unix_s)
+    record_event(layout, name)
+    for role in fault.roles:
+        signal_daemon(layout, role, fault.signal_number)
+    if fault.duration_s is None:
+        return
+    time.sleep(fault.duration_s)
+    for role in fault.roles:
+        if fault.signal_number == signal.SIGSTOP:
             signal_daemon(layout, role, signal.SIGCONT)
         else:
             wait_for_daemon(layout, role)
-            start_nodes(layout)
+    if fault.signal_number == signal.SIGKILL:
+        boot_machine(layout, argparse.Namespace(max_delay=fault.max_boot_delay_s))
+
+
+def inject_faults(layout: Layout, arguments: argparse.Namespace) -> None:
+    for index, name in enumerate(arguments.faults):
+        inject_fault(layout, name, index, arguments.start_at + index * FAULT_INTERVAL_S)
 
 
 def run_load(layout: Layout, name: str, options: list[str]) -> None:
@@ -239,9 +269,9 @@ def run_load(layout: Layout, name: str, options: list[str]) -> None:
     wait_for_daemon(layout, "client")
 
 
-def run_main_job(layout: Layout, arguments: argparse.Namespace) -> None:
+def run_main_job(layout: Layout, arguments: argparse.Namespace, capacity_factor: int = 1) -> None:
     history_path = layout.get_state_path(f"{arguments.name}.history")
-    capacity_mib = len(layout.target_hosts) * layout.drives * layout.drive_mib
+    capacity_mib = capacity_factor * len(layout.target_hosts) * layout.drives * layout.drive_mib
     options = [f"--capacity={capacity_mib}MiB", f"--open-trips={capacity_mib // 20}", f"--history={history_path}"]
     options += ["--attempt-timeout=2", "--request-timeout=150"]
     run_load(layout, arguments.name, ["fleet", *options, *arguments.options])
@@ -252,7 +282,7 @@ def run_main_job(layout: Layout, arguments: argparse.Namespace) -> None:
 
 def run_open_trips(layout: Layout, arguments: argparse.Namespace) -> None:
     """A trip has 7 to 14 chunks, so about 90% of the vehicles have an open one."""
-    vehicle_count = VEHICLES_PER_GATEWAY * len(layout.gateway_hosts)
+    vehicle_count = arguments.vehicles * len(layout.gateway_hosts)
     options = ["fleet", "--appends-only", "--routing=owner", "--warmup=0", "--open-share=0.9", "--no-audit"]
     options += [f"--open-trips={vehicle_count}", f"--live-bytes={6 * vehicle_count * arguments.chunk_kib}KiB"]
     options += [f"--chunk-size={arguments.chunk_kib}KiB", "--attempt-timeout=5"]
@@ -269,7 +299,7 @@ def list_roofline_peers(layout: Layout, mode: str) -> list[str]:
 
 def run_roofline(layout: Layout, arguments: argparse.Namespace) -> None:
     program = str(BINARY.with_name("roofline"))
-    os.environ.update(ROOFLINE_LISTEN_HOST="0.0.0.0", ROOFLINE_CONGESTION_CONTROL="cubic")
+    os.environ.update(ROOFLINE_LISTEN_HOST=layout.listen_host, ROOFLINE_CONGESTION_CONTROL="cubic")
     servers: dict[str, list[str]] = {"sink": [], "read-sink": []} if layout.host in layout.target_hosts else {}
     if layout.host in layout.gateway_hosts:
         next_hops = {"forward": "relay", "relay": "sink", "read-relay": "read-sink"}
@@ -323,12 +353,16 @@ def fetch_status(layout: Layout) -> JsonObject:
     return summarize_status(json.loads(result.stdout))
 
 
-def watch_status(layout: Layout, arguments: argparse.Namespace) -> None:
-    deadline = time.monotonic() + arguments.seconds
+def record_statuses(layout: Layout, is_done: Callable[[], bool]) -> None:
     with Path(layout.output_directory, "status.log").open("a") as log:
-        while time.monotonic() < deadline:
+        while not is_done():
             print(json.dumps(fetch_status(layout) | {"unix_s": round(time.time(), 1)}), file=log, flush=True)
             time.sleep(1)
+
+
+def watch_status(layout: Layout, arguments: argparse.Namespace) -> None:
+    deadline = time.monotonic() + arguments.seconds
+    record_statuses(layout, lambda: time.monotonic() > deadline)
 
 
 def wait_until_healthy(layout: Layout, arguments: argparse.Namespace) -> None:
@@ -347,7 +381,8 @@ PARAMETERS: dict[str, JsonObject] = {
     "--seconds": {"type": int, "default": 8, "help": "the duration or timeout"},
     "--start-at": {"type": float, "default": 0, "help": "Unix time"},
     "--max-delay": {"type": float, "default": 0, "help": "first wait for a random time of up to this many seconds"},
-    "--chunk-kib": {"type": int, "default": 2},
+    "--chunk-kib": {"type": int, "default": 2, "help": "of the appends to open trips"},
+    "--vehicles": {"type": int, "default": 50_000, "help": "per gateway"},
 }
 STEPS: dict[str, tuple[Callable[[Layout, argparse.Namespace], None], str, str]] = {
     "start": (boot_machine, "--max-delay", "start those of this machine's nodes that are not running"),
@@ -357,7 +392,11 @@ STEPS: dict[str, tuple[Callable[[Layout, argparse.Namespace], None], str, str]] 
     "watch": (watch_status, "--seconds", "record the status every second, on one machine that does not fail"),
     "roofline": (run_roofline, "--start-at --seconds", "measure bare TCP over the hops of appends and reads"),
     "main-job": (run_main_job, "name options", "run this client's share of `bench fleet`, and check its history"),
-    "open-trips": (run_open_trips, "--chunk-kib name options", "append to production's number of trips per gateway"),
+    "open-trips": (
+        run_open_trips,
+        "--chunk-kib --vehicles name options",
+        "append to production's number of trips per gateway",
+    ),
     "load": (
         lambda layout, arguments: run_load(layout, arguments.name, arguments.options),
         "name options",
@@ -370,22 +409,27 @@ STEPS: dict[str, tuple[Callable[[Layout, argparse.Namespace], None], str, str]] 
 }
 
 
+def add_layout_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--host", required=True, help="this machine")
+    parser.add_argument("--listen-host", default="0.0.0.0")
+    for role in (*PORTS, "client"):
+        parser.add_argument(f"--{role}-hosts", nargs="+", required=True)
+    parser.add_argument("--etcd-hosts", nargs="+", help="by default the controller hosts")
+    parser.add_argument("--data-directory", required=True)
+    parser.add_argument("--output-directory", required=True, help="for logs and reports")
+    parser.add_argument("--failure-domains", type=int, default=16)
+    parser.add_argument("--drives", type=int, default=12, help="per target")
+    parser.add_argument("--drive-mib", type=int, default=128)
+    parser.add_argument("--keepalive", action="store_true", help="for networks that close idle tunnels")
+    parser.add_argument("--settings", nargs="*", default=[], help="lines of TOML, such as gateway.threads=2")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="holds this machine's configuration and histories")
     steps = parser.add_subparsers(dest="step", required=True)
     configure = steps.add_parser("configure", help="write the configuration, with the secrets in ZONESTORE_* variables")
-    configure.add_argument("--host", required=True, help="this machine")
-    for role in (*PORTS, "client"):
-        configure.add_argument(f"--{role}-hosts", nargs="+", required=True)
-    configure.add_argument("--etcd-hosts", nargs="+", help="by default the controller hosts")
-    configure.add_argument("--data-directory", required=True)
-    configure.add_argument("--output-directory", required=True, help="for logs and reports")
-    configure.add_argument("--failure-domains", type=int, default=8)
-    configure.add_argument("--drives", type=int, default=12, help="per target")
-    configure.add_argument("--drive-mib", type=int, default=128)
-    configure.add_argument("--keepalive", action="store_true", help="for networks that close idle tunnels")
-    configure.add_argument("--settings", nargs="*", default=[], help="lines of TOML, such as gateway.threads=2")
+    add_layout_arguments(configure)
     for name, (_, parameters, description) in STEPS.items():
         step = steps.add_parser(name, help=description)
         for parameter in parameters.split():
