@@ -27,6 +27,7 @@ constexpr Duration kGroupPollInterval = 5ms;
 constexpr Duration kMinReportInterval = 150ms;
 // Spreads the reports of a failure that every gateway observes. It adds to the failover time.
 constexpr Duration kMaxUrgentHeartbeatDelay = 200ms;
+constexpr Duration kMaxNewTermDelay = 2s;        // Spreads the first heartbeats, all of which a new controller needs.
 constexpr Duration kMinLinkReportInterval = 1s;  // Between the early heartbeats that report failed links.
 constexpr Duration kCoordinatorCheckInterval = 1s;
 constexpr Duration kWarningInterval = 10s;
@@ -210,7 +211,8 @@ void Membership::handle_map_update(const pb::UpdateMapRequest& request) {
                              std::ranges::any_of(list.entries(), [&](const pb::MapEntry& entry) {
                                return entry.target().target_id() == identity_.node_id;
                              });
-  if (is_new_term || has_own_entry || is_departing_) schedule_early_heartbeat(interval_extension_, interval_extension_);
+  const Duration max_delay = is_new_term ? std::min(kMaxNewTermDelay, interval_extension_) : interval_extension_;
+  if (is_new_term || has_own_entry || is_departing_) schedule_early_heartbeat(max_delay, max_delay);
   update_map();
   if (request.is_applied()) return;
   if (map_.has_gap_before(request.map())) {
