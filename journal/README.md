@@ -9,6 +9,8 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | Protocol | [range-protocol.md](range-protocol.md) | Standbys, key locks, splits, shared segments and bucket deletion |
 | | [witness-rule.md](witness-rule.md) | Which replicas recovery may believe, and the fault combinations that the simulator excludes |
 | | [production-control-plane.md](production-control-plane.md) | The restore check, index memory and mass restarts with 2,304 ranges; new seeds in CI |
+| | [process-members.md](process-members.md) | One registration, heartbeat and map per gateway; the control plane at five times production |
+| | [connection-sharing.md](connection-sharing.md) | Sockets that grow with nodes, and not with pairs of threads |
 | | [failure-detection.md](failure-detection.md) | Fast failover without false suspicions, with 1,000 nodes on one controller |
 | | [link-failure-detector.md](link-failure-detector.md) | One detector for partitions, packet loss and MTU black holes, and takeovers by better connected controllers |
 | | [slow-etcd-members.md](slow-etcd-members.md) | Calls to a slow etcd, and replacing its leader |

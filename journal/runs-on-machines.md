@@ -125,3 +125,9 @@ main-job large --threads 1 --connections 40 --max-connections 256 --warmup 0 --d
 faults --start-at T kill-8-gateways pause-8-gateways kill-2-targets pause-2-targets
 finish
 ```
+
+## One script, for 0.4.0
+
+`bench/machine_run.py` runs every step, with a barrier between them. Rehearsals with 3 gateways, 16 targets and 2 generators as processes completed bare TCP, both routings, open trips and the six faults,
+without a violation. At 85% the destroyed targets filled that small cluster, so a rehearsal uses 60%. The part `coded` has not run, because the build refused the policy.
+A failure domain is paused and not partitioned, and killing all servers drops no unsynced write. Generators start their measurements independently, so check `start_skew_s` before using a summed rate.
