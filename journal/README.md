@@ -7,6 +7,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | Area | File | Subject |
 | --- | --- | --- |
 | Protocol | [range-protocol.md](range-protocol.md) | Standbys, key locks, splits, shared segments and bucket deletion |
+| | [time-in-replies.md](time-in-replies.md) | Dates after a suspension, without a query per write |
 | | [witness-rule.md](witness-rule.md) | Which replicas recovery may believe, and the fault combinations that the simulator excludes |
 | | [production-control-plane.md](production-control-plane.md) | The restore check, index memory and mass restarts with 2,304 ranges; new seeds in CI |
 | | [process-members.md](process-members.md) | One registration, heartbeat and map per gateway; the control plane at five times production |
@@ -38,6 +39,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | Requests | [io-layer.md](io-layer.md) | The event loop, sockets and TLS |
 | | [baseline.md](baseline.md) | The first figures, and the gain since the tag `baseline` |
 | | [hot-path.md](hot-path.md) | CPU per request, and the gain of each change |
+| | [batching.md](batching.md) | Timed rounds and loop periods below saturation, and how a thread recognizes a closed loop |
 | | [append-path.md](append-path.md) | Loop pacing, packed rounds, deadlines, and randomized trials of each change |
 | | [overload.md](overload.md) | Load shedding, credits, read pacing, TLS reconnects and stalled readers |
 | | [stale-drive-readmission.md](stale-drive-readmission.md) | A needed stale drive serves again with its contents, instead of being erased |

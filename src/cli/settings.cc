@@ -183,6 +183,8 @@ std::vector<SettingDefinition> define_settings(Settings& settings) {
        assign_integer(settings.lifecycle_day_seconds, 1, 86400)},
       {"gateway", "replication", "relay sends a payload to one target, which forwards it; direct sends it to all three",
        assign_choice(settings.replication, {"direct", "relay"})},
+      {"gateway", "batching", "auto delays the writes of many clients by some milliseconds to save CPU; off does not",
+       assign_choice(settings.batching, {"auto", "off"})},
       {"gateway", "repair_rate",
        "The bytes per second of repair that each thread may start (default: the targets set the rate)",
        assign_size(settings.repair_rate)},

@@ -37,7 +37,7 @@ struct GatewayNode::Components {
   const RangeConfig range_config = make_range_config();
   RangeHost host{segments, environment.coordinator, membership, maintenance, fence, range_config};
 
-  RangeClient ranges{environment, membership, host, incarnation, fence, config.host_id};
+  RangeClient ranges{environment, membership, host, incarnation, fence, config.host_id, config.batches_writes};
   BucketCatalog catalog{runtime, environment.coordinator, ranges};
   BucketManager buckets{environment, membership, catalog, ranges, incarnation, targets};
   SystemRecords system_records{environment, membership, ranges, targets};

@@ -29,6 +29,7 @@ struct GatewayConfig {
   uint64_t read_ahead_bytes = uint64_t{256} << 20;  // For all of the thread's readers.
   uint64_t chunk_cache_bytes = kDefaultChunkCacheBytes;
   uint64_t index_memory_bytes = 0;  // The thread's share of the gateway's limit. 0 is unlimited.
+  bool batches_writes = true;       // If false, the BatchPacer never starts.
   Duration bucket_refresh_interval = 2s;
   // Without it, the thread never reports spare capacity.
   std::function<Duration()> read_thread_cpu_time;

@@ -21,13 +21,14 @@ inline constexpr Duration kRequestHoldTimeout = 4s;
 class RangeClient {
  public:
   RangeClient(NodeEnvironment environment, ClusterView& view, RangeHost& host, Incarnation& incarnation,
-              MutationFence& fence, std::string host_id)
+              MutationFence& fence, std::string host_id, bool batches_writes)
       : environment_(environment),
         view_(view),
         host_(host),
         incarnation_(incarnation),
         fence_(fence),
-        host_id_(std::move(host_id)) {}
+        host_id_(std::move(host_id)),
+        batches_writes_(batches_writes) {}
 
   // Follows the range to a new owner. A mutation is sent again only if it provably did not execute, or stages a piece.
   // Errors: kFenced (see Incarnation and late_request_rule.h), kOverloaded (it queued too long for a working owner),
@@ -105,6 +106,7 @@ class RangeClient {
   Incarnation& incarnation_;
   MutationFence& fence_;
   const std::string host_id_;
+  const bool batches_writes_;  // See GatewayConfig.
   ClockCheck clock_check_{environment_, view_, incarnation_};
   uint32_t gateway_thread_count_ = 1;
   std::set<std::string> backlogged_addresses_;

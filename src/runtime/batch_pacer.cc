@@ -30,7 +30,7 @@ constexpr int kMaxMissingWriteCount = 48;
 
 // A busier thread needs less time to collect a batch, and has less latency to spare.
 constexpr double kWritesPerPeriod = 2.4;
-constexpr Duration kMaxPeriod = 2ms;
+constexpr Duration kMaxPeriod = 2500us;
 constexpr int kPeriodsPerRound = 4;
 
 }  // namespace

@@ -1,0 +1,79 @@
+# Batching below saturation
+
+## Problem
+
+At 10,000 appends/s an append cost 975 µs, against 550 near the peak. Both [pacers](append-path.md) start only when processors are scarce, so each message woke a thread, and a round had one record.
+A prototype with fixed intervals saved a third. But a fixed delay of 8 ms also divides the rate of every client that waits for its response by ten.
+
+## Each change by itself
+
+The benchmark's shape on an idle machine with 32 EPYC cores, with direct replication. A temporary build read switches from shared memory, so the variants alternated on one cluster, in phases of 2 s.
+Each list has three clusters. The first row is the data path of 0.3.0. One phase had a write amplification of 4.2, and is in parentheses; the others had 2.1 to 2.7.
+
+| At 10,000/s | µs per append | p50; p99, ms | HEAD's p50 | Context switches |
+| --- | --- | --- | --- | --- |
+| With the query of the time | 977, 925, 975 | 1.3; 7 | 0.8 | 6.9 |
+| [Without it](time-in-replies.md) | (963), 767, 836 | 1.0; 6 | 0.8 | 5.8 |
+| Rounds every 5 ms | 604, 581, 640 | 4.0; 9 | 4.9 | 4.3 |
+| The same, but a read starts a round at once | 626, 600, 675 | 3.8; 8 | **0.9** | 4.4 |
+| A gateway period of 2 ms alone | 536, 487, 551 | 8.6; 18 | 8.1 | 1.9 |
+| Both | 515, 481, 553 | 9.0; 18 | 7.8 | 1.8 |
+| **Both; a read starts a round, and suspends the period** | 512, 503, 558 | 7.5; 15 | 3.6 | 2.1 |
+| Both, and a target period of 2 ms | 488, 464, 519 | 10.4; 20 | 10.5 | 1.5 |
+| The same; a read starts a round | 481, 482, 535 | 10.1; 19 | 8.1 | 1.4 |
+| The same; a read gets an empty round instead | 480, 466, 556 | 10.2; 19 | 7.9 | 1.4 |
+| The same; a read only suspends the gateway's period | 519, 492, 547 | 8.1; 16 | 5.6 | 2.2 |
+| The same; all loops poll at the same instants | 505, 494, 567 | 11.1; 20 | 11.8 | 1.5 |
+| The same; targets poll half a period after gateways | 473, 474, 519 | 9.6; 18 | 10.4 | 1.5 |
+| Rounds every 5 ms, and periods of 1 ms | 525, 546, 582 | 7.0; 13 | 6.1 | 2.4 |
+| Rounds every 8 ms, and periods of 2 ms | 443, 440, 490 | 11.3; 21 | 9.9 | 1.4 |
+| Rounds every 8 ms, and periods of 3 ms | 465, 417, 459 | 14.8; 28 | 15.2 | 1.0 |
+| The same without the `poll` for a closed connection | 443, 433, 449 | 15.0; 28 | 15.1 | 1.0 |
+
+| Near the peak | µs at 20,000/s | p99 | µs at 24,000/s | p99 |
+| --- | --- | --- | --- | --- |
+| With the query of the time | 663, 632, 662 | 31, 21, 22 | 612, 569, 577 | 44, 31, 30 |
+| Without it; both pacers of 0.3.0 | 630, 617, 613 | 29, 20, 16 | 567, 537, 545 | 34, 26, 22 |
+| Rounds every 5 ms | 623, 571, 583 | 36, 21, 18 | 579, 556, 554 | 36, 33, 32 |
+| The same, but a read starts a round | 614, 586, 581 | 22, 17, 15 | 578, 562, 566 | 33, 25, 27 |
+| Rounds every 5 ms, and no period | 617, 566, 572 | 28, 19, 17 | 597, 548, 548 | 51, 30, 28 |
+| A period of 1 ms at gateways | 595, 537, 542 | 27, 18, 19 | 592, 541, 554 | 77, 24, 31 |
+| Also at targets | 549, 542, 564 | 20, 19, 20 | 598, 546, 547 | 45, 23, 25 |
+| 2 ms at gateways, and 1 ms at targets | 509, 515, 517 | 24, 23, 23 | 612, 538, 519 | 69, 33, 29 |
+
+So the period shrinks as the rate grows, from 2.5 ms to 1 ms at 24,000/s, and a round follows every fourth period. Targets get no period: while reads keep gateways awake it saves under 2%, and it delays each read.
+The `poll` stays, because its removal is within the noise. **Batching hardly raises the peak.** There, iterations last milliseconds anyway.
+
+## When to batch
+
+Ten thousand appends per second from 2 million vehicles, and from 8 clients in a closed loop, have the same rate and the same number in flight.
+
+| Signal | Result |
+| --- | --- |
+| The rate, or the size of rounds | Not built. Any closed loop above the threshold would fall to it |
+| The time since the trip's last append | Not built. It cannot control a loop's period, and a worker pool that serves many trips looks like vehicles |
+| A connection's idle time, or the number of connections | Not built. A proxy's pool hides both |
+| The requests in flight, in place of both old pacers | Not built. 64 clients of one key would get one write per round |
+| **Try it, and continue if the rate stays** | Chosen: `BatchPacer` |
+
+One thread's delay hardly changes the rate of a client that uses twelve, so all threads try at once: for 48 ms at every even second of Unix time. Clocks that differ by more than a few tens of milliseconds
+make trials pass too easily, which costs closed loops throughput and affects nothing else. A thread tries only above 400 writes/s, and if its requests overlap, which a lone client's never do.
+
+The unit test models twelve threads with unlimited capacity. Its closed loops showed three wrong designs:
+
+| Design | Share of the rate without batching |
+| --- | --- |
+| Each thread backs off by itself after a failed trial | 0.14 with 32 clients. Trials no longer coincided, and each lowered the rate with which the next compared |
+| A thread gives up once 24 writes are missing | 0.57 to 0.88. The last thread saw the rate recover, and continued. Each trial added one more |
+| The same, with a test of the whole trial at its end | No better: the last thread is the one that had the most arrivals |
+| **All threads try for the same 48 ms** | 0.97 to 0.98 with 4 to 64 clients; 1.00 with one or two |
+
+A real cluster showed another. The first tolerance suited Poisson arrivals, and batching was off for about 30% of an open loop, because the generator's connection pools and stalls make one thread's rate vary much more.
+
+**The old pacers stay,** although one mechanism was the aim. They apply at once to any overload, also of reads, and they cannot slow down a hot key. A trial needs up to 2 s, and fails whenever the load is falling.
+
+## Costs
+
+- While a thread batches, every client of it waits, not only vehicles: an append about 7 ms, and a HEAD about 3 ms. A workload of reads alone never starts it.
+- A closed loop above 400 writes/s per thread loses 2 to 3% to trials. One whose rate falls by less than 38%, which takes about 100 clients in the benchmark's shape, is batched.
+- If a closed loop replaces an open one at a similar rate, it is batched until the next pause, which is every 16 s.
