@@ -59,13 +59,14 @@ Ten thousand appends per second from 2 million vehicles, and from 8 clients in a
 One thread's delay hardly changes the rate of a client that uses twelve, so all threads try at once: for 48 ms at every even second of Unix time. Clocks that differ by more than a few tens of milliseconds
 make trials pass too easily, which costs closed loops throughput and affects nothing else. A thread tries only above 400 writes/s, and if its requests overlap, which a lone client's never do.
 
-The unit test models twelve threads with unlimited capacity. Its closed loops showed three wrong designs:
+The unit test models twelve threads with unlimited capacity. Its closed loops showed four wrong designs:
 
 | Design | Share of the rate without batching |
 | --- | --- |
 | Each thread backs off by itself after a failed trial | 0.14 with 32 clients. Trials no longer coincided, and each lowered the rate with which the next compared |
 | A thread gives up once 24 writes are missing | 0.57 to 0.88. The last thread saw the rate recover, and continued. Each trial added one more |
 | The same, with a test of the whole trial at its end | No better: the last thread is the one that had the most arrivals |
+| 48 ms from each thread's first write of the slot | 0.87 with 8 clients. The others' trials delayed that write, so a thread could try alone afterwards |
 | **All threads try for the same 48 ms** | 0.97 to 0.98 with 4 to 64 clients; 1.00 with one or two |
 
 A real cluster showed another. The first tolerance suited Poisson arrivals, and batching was off for about 30% of an open loop, because the generator's connection pools and stalls make one thread's rate vary much more.

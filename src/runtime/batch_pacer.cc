@@ -42,7 +42,7 @@ void BatchPacer::record_write(TimePoint now, int64_t unix_time_ms, bool is_concu
   if (now >= end_time_ && end_time_ - previous_time > max_slack / 2 && end_time_ > start_time_ + kTrialLength)
     end_time_ = now + (max_slack / 4);
   if (const int64_t slot_number = (unix_time_ms * 1ms) / kSlotLength; slot_number != slot_number_)
-    start_slot(now, slot_number);
+    start_slot(now - ((unix_time_ms * 1ms) % kSlotLength), slot_number);
   ++write_count_;
   concurrent_count_ += is_concurrent ? 1 : 0;
   if (now >= end_time_) return;
@@ -55,6 +55,7 @@ void BatchPacer::record_write(TimePoint now, int64_t unix_time_ms, bool is_concu
 
 BatchPacer::Duration BatchPacer::get_round_interval(TimePoint now) const { return kPeriodsPerRound * get_period(now); }
 
+// `now` is the start of the slot. A thread whose first write comes later must not try after the others.
 void BatchPacer::start_slot(TimePoint now, int64_t slot_number) {
   const double slot_rate =
       static_cast<double>(write_count_) / to_seconds(std::max(now - slot_start_time_, kSlotLength));

@@ -3,7 +3,7 @@
 namespace zonestore::simulation {
 namespace {
 
-// The parameter is GatewayConfig::batches_writes. One gateway receives 1,000 PUTs per second, on a fixed schedule.
+// The parameter is GatewayConfig::batches_writes. One gateway receives 1,000 PUTs per second, in pairs.
 class BatchingTest : public ScenarioTest, public testing::WithParamInterface<bool> {
  protected:
   BatchingTest()
@@ -15,7 +15,7 @@ class BatchingTest : public ScenarioTest, public testing::WithParamInterface<boo
     start_task(scope, [this]() -> Task<> {
       for (int index = 0; !is_stopped; ++index) {
         scope.spawn(send_put(std::to_string(index)));
-        co_await cluster.get_client_process().sleep_for(1ms);
+        if (index % 2 == 1) co_await cluster.get_client_process().sleep_for(2ms);
       }
     });
     simulator.run_for(3s);
