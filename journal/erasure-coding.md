@@ -112,7 +112,7 @@ whose loss destroys a live chunk.
 | Part | Files |
 | --- | --- |
 | The owner plans rows, has the data members copied and then the parity written, checks all members, and only then commits the moves | `maintenance/coded_writer` |
-| GC converts its oldest closed segments whenever they fill an output. Any other evacuation gets the smallest k that holds it, or three replicas if those take fewer zones | `maintenance/conversion_pool`, `garbage_collector` |
+| GC converts its oldest closed segments whenever they fill an output. Any other evacuation gets the smallest k that holds it, or three replicas if those take fewer zones | `maintenance/conversion_pool`, `group_builder` |
 | The existing copy loop writes parity, repairs a member and collects a coded victim. It decodes what no source supplies | `target/coded_batch`, `member_plan`, `row_decoder` |
 | A reader asks the data member, and then a parity member's target. It hedges a tenth of its bytes early if a member is merely slow | `segment/record_reader`, `target/reconstruction_service` |
 
@@ -121,7 +121,7 @@ once and sends the others their records, which is 1.22.
 
 ## What the simulator found
 
-`zonestore_simulator --coded` draws 2+2, 4+2 or 3+3, with zones of 256 KiB and at most 20% fill. No seed has lost or
+`zonestore_simulator --coded` draws 2+2, 4+2 or 3+3, with zones of 256 KiB and, unless `--full` is added, at most 20% fill. No seed has lost or
 misread a byte. These failed, and were fixed:
 
 | Symptom | Cause |
@@ -147,21 +147,4 @@ remained. It is not diagnosed further.
 
 ## What remains
 
-[Placement](coded-placement.md) and [operation](coding-operation.md) have their own entries. The effect of coded repair on ingest is not yet measured on a quiet machine.
-
-2. **A full cluster** (`coded_writer.cc`, `zone_class_model_test.cc`). Coded outputs are of class overflow, and never borrow. So
-   near the floors a coded victim is collectable only if its survivors fit in one replicated output. Let it borrow one
-   reclaim zone on each of its own targets, and commit those moves together. Then allow `--coded` with `--full`.
-3. **Accounting and status** (`controller/cluster_summary.cc`, `cluster_status.cc`, `fill_balance.cc`,
-   `cluster/placeable_space.h`, `maintenance/space_monitor.cc`). All divide by three. They need the ranges' user bytes
-   and `get_zones_per_data_zone()`, which has no caller yet. Count conversions as reclaimable, in whole outputs only, or 507 never
-   comes. Raise the segments per range to 300. Show the policy, raw bytes per user byte, the conversion backlog and
-   segments by copy count. Messages still say "three healthy replicas", and `locate` does not mark parity members.
-4. **GC's choices** (`conversion_pool.cc`, `garbage_collector.cc`).
-   - One pool per age class saves 7% of the writes in the model. It needs `Segment.age_class`.
-   - Coded victims are grouped by three of their targets, and limited by `kMaxGroupRecordCount`, which one exceeds.
-   - A layout is lost at a failover, so padding above 3% can cause one needless rewrite under pressure.
-   - A victim with an unreadable live record makes every conversion that includes it fail, and it is the oldest.
-   - A shared segment is converted only if its primary has records in it.
-   - The plan assumes the victims' block size, so larger blocks on one target fail an attempt.
-   - Measure the lazy variant, which converts only under pressure.
+[Placement](coded-placement.md), [operation](coding-operation.md), and [GC and space](coded-gc.md) have their own entries. The effect of coded repair on ingest is not yet measured on a quiet machine.
