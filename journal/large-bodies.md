@@ -26,5 +26,59 @@ The copy is the staging of a large body, so conditions, late-request checks and 
 
 ## Hashing on worker threads
 
-Pieces from 256 KiB get their MD5 and SHA on workers, while the loop receives the next piece. MD5 and SHA-256 run in parallel. A loop has two workers for MD5.
+Pieces from 1 MiB get their MD5 and SHA on workers, while the loop receives the next piece. MD5 and SHA-256 run in parallel. A loop has two workers for MD5.
 Pieces that wait for them are hashed together in [vector lanes](read-path.md), so that gain remains at high concurrency. CRCs and the signatures of `aws-chunked` bodies stay on the loop.
+
+The first threshold was 256 KiB. A PUT of 300 KiB then took 1.9 ms instead of 1.4, because one piece has nothing to overlap with.
+
+## Rounds in flight
+
+With the hashing moved, a multipart upload still left its owner's thread two thirds idle. Its log had at most four rounds of 1 MiB pending, with up to 59 records waiting behind them.
+It may now have 16 while one is full. Payloads that were sent need new zones after a fault, so that applies only while a quarter of the zones is free.
+
+| Multipart, 4 cores | GB/s, medians of five uploads |
+| --- | --- |
+| Four rounds | 0.43, 0.45, 0.38 |
+| 16 rounds | 0.53, 0.51, 0.43 |
+| And the owner's write window fixed at its maximum | 0.48, 0.45: no gain, not kept |
+
+With 12 cores and four rounds, zones of 64 MiB gave 0.59 instead of 0.48. One thread still receives and sends all parts of an upload, for 0.4 to 0.7 s per GB here.
+To pass that limit, the gateway that receives a part would have to write it to a segment itself, as the targets do for a copy.
+
+## One download
+
+The gateway's thread is the limit. Of its time, sending has 43%, `recv` 21%, and the CRC 7%. The two copies themselves are 27%.
+
+| Option | GB/s | Outcome |
+| --- | --- | --- |
+| Unchanged | 1.36, 1.45 | |
+| Splicing to the client | | Not built. A local client or proxy reads the pages after TCP has acknowledged them, so it could get another object's bytes |
+| `MSG_ZEROCOPY` | | Not built. It copies on loopback, so no test here could show its gain |
+| `TCP_NOTSENT_LOWAT` of 4 MB for long responses | 1.24, 1.20 | No gain |
+| A worker thread that sends while the loop receives ([patch](write-behind.patch)) | 1.32, 1.21; with the former 1.13, 1.05 | No gain, and 10 to 45% more of the gateway's CPU. It needs an idle core, which this machine lacked, and does not help TLS |
+
+So the target of twice the rate is missed. Ranged reads through several gateways remain the way to a faster download.
+
+## Result
+
+All figures in this file's tables are from a machine with a load average above 100, and are less than half of an idle one's. Two alternating runs with 12 server cores, 4 gateways of 3 threads,
+12 targets and objects of 256 MiB, before the change of the rounds. 0.3.0 is its optimized build, and the new code has `-O2` without a profile.
+
+| | 0.3.0: GB/s | Server CPU s per GB | After: GB/s | Server CPU s per GB |
+| --- | --- | --- | --- | --- |
+| CopyObject | 0.54, 0.56 | 2.9, 2.8 | 1.43, 1.38 | 1.6, 1.6 |
+| Multipart, 16 streams | 0.39, 0.38 | 5.5, 5.3 | 0.54, 0.47 | 5.1, 5.5 |
+| One PUT | 0.22, 0.22 | 5.4, 5.4 | 0.31, 0.36 | 5.0, 4.7 |
+| One download | 1.32, 1.41 | | 1.36, 1.45 | |
+
+Other sizes, with one client on 4 cores, in one run each:
+
+| Median ms | 0.3.0 | After |
+| --- | --- | --- |
+| Copy of 3 MiB; of 48 MiB | 9.2; 91 | 4.2; 27 |
+| The same for a trip, which needs an MD5 | 17; 198 | 10; 112 |
+| UploadPartCopy of 8 MiB | 38 | 21 |
+| PUT of 48 MiB; signed | 158; 198 | 152; 160 |
+| Append of 48 MiB; its retry | 102; 49 | 97; 62 |
+| Copy of 1,000 chunks of 3 KB | 17 | 10 |
+| GET, copy or DELETE of 100 bytes; a range of 5 KB; HEAD | 0.2 to 0.6 | 0.2 to 0.5 |

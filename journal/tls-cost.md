@@ -32,15 +32,30 @@ ZoneStore does not override them.
 
 ## The tail with TLS (0.4.0)
 
-TLS raised the p99 at 10,000 appends/s from 3 to 15 ms, although it adds only 28% to the CPU.
+TLS raised the p99 at 10,000 appends/s from 3 to 15 ms, although it adds only 28% to the CPU. So some iterations of the event loops had to be long.
 
-The cause is the handshakes. In `fleet`, 2% of the appends follow a reconnect, in groups of 8 vehicles with 8 chunks each: 25 handshakes per second.
-With P-384, each side computes for milliseconds, and did so inside its event loop:
+The machine had a load average of 80 to 170, at which the p99 was 40 ms or more with any variant, so latencies resolved nothing. Instead a temporary probe logged each iteration that used over 1 ms of
+its thread's CPU time, which preemption does not change. The runs had two gateways of one thread, 500 appends/s and 5 or 6 measured seconds. There are two causes.
 
-- A gateway thread ran one handshake per iteration. Every request to one of its ranges, from any gateway, waited meanwhile.
-- The generator has the same TLS code, without a throttle. The 8 vehicles of a group belong to one thread, which stopped for all 8 handshakes, and that time
-  counts as the latency of every append that was due.
+**1. Handshakes.** In `fleet`, 2% of the appends follow a reconnect, in groups of 8 vehicles: 25 handshakes per second at 10,000 appends/s. With P-384, each side computes for milliseconds.
+A gateway thread ran one handshake per iteration. The generator has the same code without that limit, and a group belongs to one of its threads. That thread's stop counts as the latency of every append
+that was due, so part of the tail was the generator's own.
 
-Both now run the public-key steps on worker threads ([computation.h](../src/runtime/computation.h)), as do the connections between nodes. The workers have
-`SCHED_BATCH` and a nice value of 5 above the process's, so they keep the earlier quarter of a contended processor. A server's loop has two steps in progress,
-so a storm of clients does not queue ahead of other computations. The key exchange groups remain the operator's policy.
+| 6 handshakes/s | Gateways: ms per second in long iterations; the longest | Generator |
+| --- | --- | --- |
+| Handshakes on the loop | 34, 55; 16 ms | 21, 26; 14 ms |
+| On worker threads | 24, 22; 7 ms | 1, 1; 2 ms |
+
+The public-key steps now run on [worker threads](../src/runtime/computation.h), also between nodes. The workers have `SCHED_BATCH` and a nice value of 5 above the process's, so they keep the earlier
+quarter of a contended processor. A server's loop has two steps in progress, so a storm of clients does not queue ahead of other computations. The key exchange groups remain the operator's policy.
+
+**2. Reads.** The first guess was that handshakes explain everything, but the gateways' long iterations remained without any reconnect. A stream yielded after 2 MiB, all of which one iteration encrypted and copied.
+
+| No reconnects | Gateways: long iterations per second; their ms per second |
+| --- | --- |
+| Without reads: plaintext; TLS | 1.4; 3 for both |
+| Plaintext | 5.4; 8 |
+| TLS | 14.4, 14.8, 13.0; 24, 37, 25 |
+| TLS, yielding after 512 KiB | 4.2, 2.6; 13, 3 |
+
+The last row's build was about ten minutes of other commits newer. The p99 and the row `production` on an idle machine were not measured with these changes alone.

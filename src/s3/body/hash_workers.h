@@ -17,7 +17,7 @@ class HashWorkers {
  public:
   explicit HashWorkers(Runtime& runtime);
 
-  // False for a piece that is hashed faster than a worker wakes, and for a runtime without threads.
+  // False for a piece whose hashing is too short to repay the hand-off, and for a runtime without threads.
   bool accepts_piece(size_t size) const { return loop_ != nullptr && size >= kMinPieceBytes; }
   Md5Batcher& get_md5_batcher() { return md5_batcher_; }
 
@@ -27,7 +27,7 @@ class HashWorkers {
   Task<> run_function(std::move_only_function<void()> function);
 
  private:
-  static constexpr size_t kMinPieceBytes = size_t{256} << 10;
+  static constexpr size_t kMinPieceBytes = size_t{1} << 20;
   static constexpr uint64_t kMd5WorkerCount = 2;
   static constexpr uint64_t kOtherWorkerCount = 4;
 

@@ -1,4 +1,5 @@
 #include "format/zone_header.h"
+#include "protocol/chunk_copy_methods.h"
 #include "simulation/tests/rebuild_fixture.h"
 
 namespace zonestore::simulation {
@@ -80,6 +81,20 @@ TEST_F(ObjectCopyTest, TargetsCopyEveryChunk) {
   EXPECT_EQ(probe_counts["copy.chunks_committed"], 15);
   EXPECT_EQ(probe_counts["copy.bytes_sent_instead"], 0);
   expect_copy_without_source();
+  expect_no_leak();
+}
+
+TEST_F(ObjectCopyTest, DelayedRequestAddsNoChunksToADeletedCopy) {
+  Simulator::Action repeat_request;
+  cluster.get_network().on_idempotent_request = [&](uint16_t id, Simulator::Action repeat) {
+    if (id == kStageCopies.id) repeat_request = std::move(repeat);
+  };
+  ASSERT_EQ(run_task(copy_source()).outcome, Outcome::kSucceeded);
+  cluster.get_network().on_idempotent_request = nullptr;
+  delete_with_retries(copy);
+  repeat_request();
+  simulator.run_for(1s);
+  EXPECT_EQ(probe_counts["copy.staged_body_missing"], 1);
   expect_no_leak();
 }
 
