@@ -9,7 +9,7 @@
 namespace zonestore::simulation {
 namespace {
 
-constexpr uint64_t kChunkSize = 100;
+constexpr uint64_t kChunkSize = 2000;  // Large enough to be relayed.
 constexpr Duration kStepTimeout = 10s;
 
 constexpr size_t kScheduleCount = 8;
@@ -133,8 +133,10 @@ class TakeoverRun : TestHarness {
 
   // A record has two copies in the first segment and three in a standby, of which the next owner may reach only two.
   void recover_hedged_write(Node& owner) {
-    set_link_state(owner, *log_targets_[0], LinkState::kDropping);
+    for (const Node* sender : {&owner, log_targets_[1], log_targets_[2]})
+      set_link_state(*sender, *log_targets_[0], LinkState::kDropping);
     append_chunk(owner, 1);
+    for (const Node* target : log_targets_) set_link_state(*target, *log_targets_[0], LinkState::kConnected);
     owner.process.crash_process();
     Node& other_target = cluster.draw_node(Role::kTarget);
     Node& next_owner = wait_for_next_owner(owner, {log_targets_[0], &other_target});
