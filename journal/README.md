@@ -44,6 +44,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [hot-path.md](hot-path.md) | CPU per request, and the gain of each change |
 | | [batching.md](batching.md) | Timed rounds and loop periods below saturation, and how a thread recognizes a closed loop |
 | | [append-path.md](append-path.md) | Loop pacing, packed rounds, deadlines, and randomized trials of each change |
+| | [relayed-replication.md](relayed-replication.md) | One target relays a round to the other two |
 | | [overload.md](overload.md) | Load shedding, credits, read pacing, TLS reconnects and stalled readers |
 | | [stale-drive-readmission.md](stale-drive-readmission.md) | A needed stale drive serves again with its contents, instead of being erased |
 | | [write-queue.md](write-queue.md) | The owner orders writes by their first attempt, with tickets and grants |

@@ -58,8 +58,8 @@ struct Settings {
   TrustedProxies trusted_proxies;
   uint64_t close_wait_ms = kDefaultCloseWait / 1ms;
   uint64_t lifecycle_day_seconds = 86400;
-  std::string replication = "relay";
   std::string batching = "auto";  // journal/batching.md
+  std::string replication;        // See choose_replication().
   uint64_t repair_rate = 0;
   uint64_t chunk_cache_size = kDefaultChunkCacheBytes;
   uint64_t index_memory_limit = 0;  // 0 selects a share of the machine's memory.

@@ -70,6 +70,12 @@ Result<void> check_thread_ports(const Settings& settings) {
                     first_port, settings.thread_count, last_port, settings.s3_listen);
 }
 
+Replication choose_replication(const Settings& settings) {
+  const bool is_direct =
+      settings.replication.empty() ? is_loopback_address(settings.gateway.listen) : settings.replication == "direct";
+  return is_direct ? Replication::kDirect : Replication::kRelay;
+}
+
 Result<void> check_settings(const Settings& settings, std::string_view role) {
   ZS_TRY(check_encryption(settings, role));
   Settings::Node node = get_role_node(settings, role);

@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "cli/settings.h"
+#include "protocol/replication.h"
 
 namespace zonestore {
 
@@ -12,6 +13,10 @@ Result<void> check_encryption(const Settings& settings, std::string_view role);
 
 // Fails if the ports from `s3_thread_port` exceed 65535 or include that of `s3_listen`.
 Result<void> check_thread_ports(const Settings& settings);
+
+// By default a gateway relays, unless it listens on loopback. There it has no link to spare, and the further hop would
+// cost about 12% of its peak. See journal/relayed-replication.md.
+Replication choose_replication(const Settings& settings);
 
 // Checks what a node of `role` checks at its start, as far as that changes nothing: encryption, the certificate files,
 // the access key and the drive geometry. Settings that flags or the environment may add are not required.

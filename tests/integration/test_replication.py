@@ -25,13 +25,15 @@ def measure_relayed_share(cluster, key):
 
 
 def test_cluster_up_sets_and_changes_the_replication(start_cluster):
-    cluster = start_cluster(
-        gateways=2, targets=3, drives=1, drive_size="256MiB", zone_size="4MiB", replication="direct"
-    )
+    cluster = start_cluster(gateways=2, targets=3, drives=1, drive_size="256MiB", zone_size="4MiB")
     create_client(cluster.endpoints[0], cluster.credentials).create_bucket(Bucket="trips")
-    assert measure_relayed_share(cluster, "direct") == 0
+    assert measure_relayed_share(cluster, "default") == 0
 
     cluster.start(replication="relay")
     assert 0.8 < measure_relayed_share(cluster, "relayed") <= 1
+
+    cluster.stop()
+    cluster.start(replication="direct")
+    assert measure_relayed_share(cluster, "direct") == 0
 
     assert "direct,relay" in run_failing_command(BINARY, "cluster", "up", "--dir", cluster.directory, "--replication=x")
