@@ -82,3 +82,9 @@ Other sizes, with one client on 4 cores, in one run each:
 | Append of 48 MiB; its retry | 102; 49 | 97; 62 |
 | Copy of 1,000 chunks of 3 KB | 17 | 10 |
 | GET, copy or DELETE of 100 bytes; a range of 5 KB; HEAD | 0.2 to 0.6 | 0.2 to 0.5 |
+
+## Faults
+
+On real processes with file drives, three clients copied, compared and deleted 24 MiB for a minute, while a target and then the owner were paused and killed. All 215 copies had the source's bytes.
+The longest operation took 0.7 s, except for 3.4 s under the paused owner, with a client timeout of 3 s. In the simulator, PUTs from 2 MiB are copies. Few ordinary seeds have one, so 1,170 seeds
+also ran with larger bodies, in the plain, coded, rebuild, upgrade and full modes. None failed, but the full mode committed only two batches of copies.
