@@ -61,6 +61,14 @@ reaches 14% of a range's zones, and a checkpoint makes all of it convertible at 
 In the targets' profile, the kernel takes 54%, and ISA-L's encoding 2.2%. I did not try larger batches for the data members, whose
 records come from eight sources. Placing a member where its victim is would halve a conversion's traffic, but undo the [bounded sets](coded-placement.md).
 
+These ran on a loaded machine, with the chosen settings:
+
+| Run | Result |
+| --- | --- |
+| The benchmark's nodes with 36 GiB, a fill of 1.7, `expiry` | 4.51 drive bytes per user byte, 97% coded, no 507 |
+| Three ranges with 6 GiB, a fill of 1.4; two of 12 targets are killed and drained under load | Repaired within 25 s. No error, no 507, and no wait over 0.4 s |
+| 3 GiB that answer 507 with replicas at 91%, then `coding 8+2` | 39% full within 4 s |
+
 ## Eager or lazy
 
 The lazy variant converts a segment only as a victim, which competes with the coded ones. The model's drive bytes, for `expiry` / `mixed` / `random`:
