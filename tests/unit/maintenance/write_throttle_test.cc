@@ -199,6 +199,21 @@ TEST_F(WriteThrottleTest, FullClusterStaysFullWhileItsGarbageFluctuates) {
   }
 }
 
+TEST_F(WriteThrottleTest, BelowTheFillCeilingAnAdmissionEndsEarlyRefusals) {
+  set_zones_above_reserve(0);
+  pb::ClusterSpace cluster = space.get_cluster_space();
+  cluster.mutable_gc()->set_is_out_of_space(true);
+  cluster.mutable_gc()->set_reclaimable_bytes(cluster.capacity_bytes() * 15 / 1000);
+  space.set_cluster_space(cluster);
+  ASSERT_TRUE(has_error(admit_write(), ErrorCode::kNoSpace));
+  set_zones_above_reserve(5);
+  ASSERT_TRUE(admit_write());
+  set_zones_above_reserve(0);
+  const TimePoint start_time = runtime.get_time();
+  EXPECT_FALSE(admit_write());
+  EXPECT_GE(runtime.get_time() - start_time, 500ms);
+}
+
 TEST_F(WriteThrottleTest, ExhaustionWithGarbageIsOverloadNotNoSpace) {
   set_zones_above_reserve(0);
   EXPECT_TRUE(has_error(admit_write(), ErrorCode::kOverloaded));
