@@ -352,7 +352,9 @@ void add_cluster_up_options(CLI::App& up, ClusterShape& shape) {
       ->default_str("");
   up.add_option("--drives", shape.drives, "Per target")->check(CLI::Range(1, 64));
   up.add_option("--drive-size", shape.drive_size)->transform(size_value);
-  up.add_option("--zone-size", shape.zone_size)->transform(size_value);
+  up.add_option("--zone-size", shape.zone_size, "Default: 4MiB, or about 2MiB or 1MiB for a small cluster")
+      ->transform(size_value)
+      ->default_str("");
   up.add_option("--block-size", shape.block_size, "512 or 4096")->transform(size_value);
   up.add_option("--backend", shape.backend)->check(CLI::IsMember({"file", "memory"}));
   up.add_option("--replication", shape.replication, "Sets [gateway] replication, also in an existing cluster")

@@ -8,7 +8,7 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
-from support.cluster import is_process_running
+from support.cluster import is_process_running, run_cluster_at_port
 from support.faults import kill_nodes, wait_until_healthy
 from support.operations import (
     SHORT_FLEET_RUN,
@@ -18,6 +18,7 @@ from support.operations import (
     get_node_statuses,
     list_problem_codes,
 )
+from support.ports import reserve_port_block
 from support.process import BINARY, run_command, run_daemon, run_failing_command, wait_until
 from support.s3 import MIB, create_client, expect_error, read_object
 
@@ -60,6 +61,15 @@ def test_cluster_resumes_with_its_data_and_credentials(cluster):
     values = run_command("sh", "-ec", script, BINARY, cluster.directory).split()
     assert values == [*credentials.values(), cluster.endpoints[0], "us-east-1"]
     assert read_object(connect_client(cluster, attempt_count=1), "trips", "trip") == b"footage"
+
+
+def test_small_cluster_gets_small_zones_and_keeps_them(tmp_path):
+    shape = {"gateways": 1, "targets": 3, "drives": 1, "drive_size": "64MiB"}
+    with reserve_port_block() as port, run_cluster_at_port(tmp_path, port, **shape) as cluster:
+        cluster.start(gateways=2, targets=4)
+        for name in ("target-0", "target-3"):
+            settings = tomllib.loads((tmp_path / "config" / f"{name}.toml").read_text())
+            assert settings["target"]["zone_size"] == 1040 * 1024
 
 
 def test_status_and_locate(cluster):

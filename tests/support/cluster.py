@@ -133,6 +133,7 @@ def run_cluster_at_port(directory: Path, base_port: int, **options: object) -> I
 
 @contextlib.contextmanager
 def run_cluster(directory: Path, **options: object) -> Iterator[Cluster]:
-    """Calls run_cluster_at_port with a free block of ports."""
+    """Calls run_cluster_at_port with a free block of ports, and a zone size that is independent of the shape."""
+    options = {"zone_size": "4MiB"} | options
     with reserve_port_block() as base_port, run_cluster_at_port(directory, base_port, **options) as cluster:
         yield cluster

@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <toml++/toml.h>
 
+#include <array>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -46,6 +47,24 @@ Result<ClusterShape> grow_shape(const ClusterShape& current, const ClusterShape&
     shape[field] = requested_fields[field];
   }
   return shape.get<ClusterShape>();
+}
+
+// Floors, open segments and running evacuations take a fixed number of zones per target and per range, which a small
+// cluster lacks as garbage. See journal/gc-traffic.md.
+uint64_t choose_zone_size(const ClusterShape& shape) {
+  constexpr uint64_t kMinZonesPerTarget = 1000;
+  constexpr uint64_t kMinZonesPerThread = 3000;
+  // The last 16 KiB let a zone hold its header and envelopes besides a whole number of 64 KiB chunks.
+  constexpr std::array<uint64_t, 2> kSmallerSizes{2064 << 10, 1040 << 10};
+  uint64_t zone_size = shape.zone_size;
+  for (const uint64_t smaller_size : kSmallerSizes) {
+    const uint64_t zones_per_target = shape.drives * (shape.drive_size / zone_size);
+    if (zones_per_target >= kMinZonesPerTarget &&
+        zones_per_target * shape.targets >= kMinZonesPerThread * shape.gateways * shape.threads)
+      break;
+    zone_size = smaller_size;
+  }
+  return zone_size;
 }
 
 std::string get_url_address(const std::string& url) {
@@ -144,7 +163,9 @@ Result<void> ClusterDirectory::apply_shape(const ClusterShape& requested,
                                            const std::vector<std::string>& given_fields) {
   const ClusterShape previous_shape = shape_;
   if (nodes_.empty()) {
-    ZS_TRY(initialize_cluster(requested));
+    ClusterShape shape = requested;
+    if (std::ranges::count(given_fields, "zone_size") == 0) shape.zone_size = choose_zone_size(shape);
+    ZS_TRY(initialize_cluster(shape));
   } else {
     ZS_ASSIGN(shape_, grow_shape(shape_, requested, given_fields));
   }
