@@ -20,6 +20,12 @@ CopyRecordsRequest::Source add_copy_source(CopyRecordsRequest& request, const Ta
 Task<Result<WithPayload<SpaceResponse>>> send_copy_request(TargetMonitor& targets, const pb::Replica& destination,
                                                            const CopyRecordsRequest& request);
 
+// True if one target should read the records for all replicas of `output`, and send them to the others. That trades two
+// of three drive reads for network traffic, which pays only while the drives are the limit. See journal/gc-traffic.md.
+bool should_relay_copy(const SegmentServices& services, const pb::Segment& output, const pb::Replica& relay);
+// Copies into all replicas of `output`. `request.destination` is the relay.
+Task<Result<void>> send_relayed_copy(TargetMonitor& targets, const pb::Segment* output, CopyRecordsRequest request);
+
 // Returns CopyRecordsRequest::freed_percent for a copy into `output` that replaces `victim_size` by `output_size`, in
 // any unit. It is 0 if the targets need not pace the copy, because it is short or GC is behind.
 uint32_t compute_freed_percent(SpaceMonitor& space, std::span<const uint32_t> target_ids, const pb::Segment& output,

@@ -52,6 +52,7 @@ class SurvivorWriter {
   uint32_t get_freed_percent() const;
   CopyRecordsRequest prepare_batch(Output& output, std::vector<LiveChunk>& chunks);
   void account_survivor(Output& output, const pb::Segment& victim, const Survivor& survivor) const;
+  const pb::Replica& choose_relay(const pb::Segment& destination) const;
   Task<> copy_batch(const pb::Segment* destination, CopyRecordsRequest request);
   Task<> commit_moves(pb::Segment destination, std::vector<LiveChunk> chunks);
   Task<> fill_output(Output* output, Semaphore::Permit source_lock);

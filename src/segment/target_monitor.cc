@@ -173,6 +173,11 @@ const pb::TargetSpace* TargetMonitor::find_recent_space(uint32_t target_id) cons
   return state.space_time && runtime_.get_time() - *state.space_time < kMaxSpaceAge ? &state.space : nullptr;
 }
 
+Duration TargetMonitor::get_write_latency(uint32_t target_id) const {
+  const pb::TargetSpace* space = find_recent_space(target_id);
+  return space == nullptr ? 0ms : space->write_latency_ms() * 1ms;
+}
+
 uint32_t TargetMonitor::get_free_zone_count(const TargetInfo& target) const {
   const pb::TargetSpace* space = find_recent_space(target.target_id);
   return space == nullptr ? target.free_zone_count : std::min(space->free_zone_count(), target.total_zone_count);

@@ -140,6 +140,8 @@ class TargetMonitor {
   void record_relay_outcome(uint32_t relay_id, uint32_t target_id, bool has_succeeded);
 
   void record_space(uint32_t target_id, const pb::TargetSpace& space);
+  // That of the target's fastest drive in a recent reply, or else 0.
+  Duration get_write_latency(uint32_t target_id) const;
   // Returns the count in a recent reply, or else the count in the view.
   uint32_t get_free_zone_count(const TargetInfo& target) const;
   // The same without the zones of slow drives. 0 if the target's zones are undersized.

@@ -46,6 +46,7 @@ void CopyService::register_handlers(RpcDispatcher& dispatcher) {
   const auto copy_unchanged = [this](const CopyRecordsRequest& request) { return copy_records(request, nullptr); };
   dispatcher.register_handler(kCopyRecords, copy_unchanged);
   dispatcher.register_handler(kCopyCodedRecords, copy_unchanged);
+  dispatcher.register_handler(kRelayCopy, std::bind_front(&CopyService::relay_copy, this));
   dispatcher.register_handler(kCopyChunks, std::bind_front(&CopyService::copy_chunks, this));
   dispatcher.register_handler(kCopyReplica, std::bind_front(&CopyService::copy_replica, this));
   dispatcher.register_handler(kChargeCopyBatch, std::bind_front(&CopyService::charge_copy_batch, this));
@@ -61,8 +62,20 @@ Task<Result<SpaceResponse>> CopyService::copy_chunks(const pb::CopyChunksRequest
   co_return co_await copy_records(copy, &request);
 }
 
+Task<Result<SpaceResponse>> CopyService::relay_copy(const pb::RelayCopyRequest& request) {
+  CopyRecordsRequest copy;
+  ZS_CO_TRY(copy.decode(Buffer::copy_from(request.copy_records())));
+  const auto& destinations = request.additional_destinations();
+  if (destinations.size() >= kReplicaCount) {
+    co_return make_error(ErrorCode::kInvalidArgument, "additional_destination_count={} exceeds {}", destinations.size(),
+                         kReplicaCount - 1);
+  }
+  co_return co_await copy_records(copy, nullptr, {destinations.begin(), destinations.end()});
+}
+
 Task<Result<SpaceResponse>> CopyService::copy_records(const CopyRecordsRequest& request,
-                                                      const pb::CopyChunksRequest* renaming) {
+                                                      const pb::CopyChunksRequest* renaming,
+                                                      std::vector<ReplicaName> additional_destinations) {
   ZS_CO_ASSIGN(const auto destination, directory_.find_writable_replica(request.destination, request.root_sequence));
   for (const pb::Segment& segment : request.coded_segments) ZS_CO_TRY(check_members(segment));
   for (const auto& [source, record_number] : request.records) {
@@ -72,6 +85,8 @@ Task<Result<SpaceResponse>> CopyService::copy_records(const CopyRecordsRequest& 
   CopyJob job = make_job(destination);
   job.item_count = request.records.size();
   job.freed_percent = request.freed_percent;
+  for (const ReplicaName& replica : additional_destinations)
+    job.relayed_appends.push_back({.replica = replica, .root_sequence = request.root_sequence});
   job.make_item = [&](size_t index) {
     const auto& [source, record_number] = request.records[index];
     CopyItem item{.destination_record_number = static_cast<uint32_t>(request.first_record_number + index)};
@@ -222,7 +237,11 @@ Task<Result<void>> CopyService::copy_batches(CopyJob& job, int worker_index) {
         for (const uint32_t target_id : coded.list_source_targets())
           pauses.spawn(charge_source(job, target_id, *job.priority, write_time - read_time));
       }
-      written = co_await drive->append_records(replica, batch.records);
+      if (job.relayed_appends.empty()) {
+        written = co_await drive->append_records(replica, batch.records);
+      } else {
+        written = co_await write_and_relay(job, batch);
+      }
     } while (has_error(written, ErrorCode::kCorruption) && co_await job.fetcher.reject_corrupt_records(batch));
     ZS_CO_TRY(std::move(written));
     if (job.member_plan != nullptr)
@@ -244,6 +263,30 @@ Task<Result<void>> CopyService::copy_batches(CopyJob& job, int worker_index) {
     }
   }
   co_return {};
+}
+
+// Each destination verifies the checksums. After a local kCorruption, the caller repeats the batch for all of them.
+Task<Result<void>> CopyService::write_and_relay(CopyJob& job, const CopyBatch& batch) {
+  BufferChain payloads;
+  for (const ZoneRecord& record : batch.records) {
+    for (const std::string_view part : record.payload_parts) payloads.append(Buffer::copy_from(part));
+  }
+  Result<void> outcome;
+  const auto relay_records = [&](AppendRecordsRequest append) -> Task<> {
+    for (const ZoneRecord& record : batch.records) append.records.add_record(record.fields, record.metadata);
+    const uint32_t target_id = append.replica.target_id;
+    const auto reply =
+        co_await job.fetcher.get_peers().call_target(target_id, kAppendBulkRecords, std::move(append), payloads);
+    // With the code of a transport error, the gateway would suspect this target.
+    if (!reply) outcome = make_error(ErrorCode::kUnavailable, "target_id={}: {}", target_id, reply.error().message);
+    context_.metrics.count_copied_bytes(WriteKind::kSurvivor, /*is_local=*/false, payloads.size());
+  };
+  TaskScope scope;
+  for (const AppendRecordsRequest& append : job.relayed_appends) scope.spawn(relay_records(append));
+  ZS_PROBE("target.copy_relayed");
+  ZS_CO_TRY(co_await job.destination.drive->append_records(job.destination.replica, batch.records));
+  co_await scope.join_tasks();
+  co_return outcome;
 }
 
 Task<Result<void>> CopyService::await_fetch(ReadyOrTask<Result<void>> fetch, Semaphore::Permit& batch_slot) {

@@ -4,14 +4,15 @@
 #include <optional>
 
 #include "protocol/chunk_copy_methods.h"
+#include "protocol/relayed_copy_methods.h"
 #include "target/copy_pacer.h"
 #include "target/member_plan.h"
 #include "target/repair_plan.h"
 
 namespace zonestore {
 
-// The handlers of CopyRecords (GC), CopyChunks (CopyObject) and CopyReplica (repair, and the parity of a new coded
-// segment).
+// The handlers of CopyRecords and RelayCopy (GC), CopyChunks (CopyObject) and CopyReplica (repair, and the parity of a
+// new coded segment).
 class CopyService {
  public:
   CopyService(TargetContext& context, ReplicaDirectory& directory, RpcTransport& transport, ClusterView& view)
@@ -30,8 +31,9 @@ class CopyService {
     std::function<std::optional<CodedRecord>(size_t)> find_coded_record;  // May be empty.
     MemberPlan* member_plan = nullptr;                                    // If a CopyReplica writes a member.
     std::function<Result<void>(ZoneRecord&)> rename_record;               // May be empty.
-    std::optional<pb::CopyPriority> priority;                             // Of a repair.
-    uint32_t freed_percent = 0;                                           // Of GC.
+    std::vector<AppendRecordsRequest> relayed_appends;  // One without records per additional destination.
+    std::optional<pb::CopyPriority> priority;           // Of a repair.
+    uint32_t freed_percent = 0;                         // Of GC.
     size_t next_index = 0;
     Result<void> status;
     int worker_count = 0;
@@ -39,8 +41,10 @@ class CopyService {
   };
 
   Task<Result<SpaceResponse>> copy_chunks(const pb::CopyChunksRequest& request);
+  Task<Result<SpaceResponse>> relay_copy(const pb::RelayCopyRequest& request);
   // `renaming` is null for GC.
-  Task<Result<SpaceResponse>> copy_records(const CopyRecordsRequest& request, const pb::CopyChunksRequest* renaming);
+  Task<Result<SpaceResponse>> copy_records(const CopyRecordsRequest& request, const pb::CopyChunksRequest* renaming,
+                                           std::vector<ReplicaName> additional_destinations = {});
   Task<Result<pb::CopyReplicaResponse>> copy_replica(pb::CopyReplicaRequest request);
   Task<Result<void>> copy_union(CopyJob& job, const pb::CopyReplicaRequest& request);
   Task<Result<void>> copy_rows(CopyJob& job, const pb::CopyReplicaRequest& request);
@@ -50,6 +54,7 @@ class CopyService {
   Task<Result<void>> run_job(CopyJob& job);
   void add_worker(CopyJob& job);
   Task<Result<void>> copy_batches(CopyJob& job, int worker_index);
+  Task<Result<void>> write_and_relay(CopyJob& job, const CopyBatch& batch);
   Task<Result<void>> await_fetch(ReadyOrTask<Result<void>> fetch, Semaphore::Permit& batch_slot);
   Task<> charge_source(CopyJob& job, uint32_t target_id, pb::CopyPriority priority, Duration read_duration);
   double get_batch_concurrency() const;

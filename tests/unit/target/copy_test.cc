@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "protocol/relayed_copy_methods.h"
 #include "support/coded_segment.h"
 #include "unit/target/target_fixture.h"
 
@@ -25,6 +26,15 @@ class CopyTest : public TargetFixture {
     *request.mutable_destination() = allocate_replica(0, make_header(pb::SEGMENT_KIND_LOG, true)).value();
     request.mutable_sources()->Add(sources.begin(), sources.end());
     request.set_record_limit(record_limit);
+    return request;
+  }
+
+  pb::RelayCopyRequest make_relayed_request(const CopyRecordsRequest& copy) {
+    pb::RelayCopyRequest request;
+    request.set_copy_records(std::string(copy.encode().view()));
+    for (const size_t target_index : {1, 2})
+      *request.add_additional_destinations() =
+          allocate_replica(target_index, make_header(pb::SEGMENT_KIND_SURVIVOR)).value();
     return request;
   }
 
@@ -65,6 +75,28 @@ TEST_F(CopyTest, TakesDamagedRecordsFromOtherReplicasAndReportsThem) {
   ASSERT_THAT(call_target(0, kCopyRecords, request), is_successful());
   EXPECT_EQ(read_presences(gc_destination, 2), "PP");
   EXPECT_TRUE(report_zones(1).entries(0).damaged() || report_zones(2).entries(0).damaged());
+}
+
+TEST_F(CopyTest, RelaysOnlyIntactRecordsToTheOtherDestinations) {
+  std::vector<uint32_t> record_numbers(70);
+  std::iota(record_numbers.rbegin(), record_numbers.rend(), 5);
+  const std::vector sources{create_replica(0, record_numbers), create_replica(1, record_numbers)};
+  corrupt_payload(sources[0], 20);
+  const pb::RelayCopyRequest request = make_relayed_request(make_gc_request(sources, record_numbers));
+  ASSERT_THAT(call_target(0, kRelayCopy, request), is_successful());
+  for (const pb::Replica& replica :
+       {gc_destination, request.additional_destinations(0), request.additional_destinations(1)}) {
+    EXPECT_EQ(read_presences(replica, 71), std::string(70, 'P') + "A");
+    EXPECT_EQ(seal_replica(replica).value().records(54).metadata(), "20");
+  }
+}
+
+TEST_F(CopyTest, RelayedCopyFailsUnlessEveryDestinationHasTheRecords) {
+  pb::RelayCopyRequest request = make_relayed_request(make_gc_request({create_replica(0, {0, 1})}, {0, 1}));
+  ASSERT_THAT(seal_replica(request.additional_destinations(1)), is_successful());
+  EXPECT_THAT(call_target(0, kRelayCopy, request), fails_with(ErrorCode::kUnavailable));
+  *request.add_additional_destinations() = gc_destination;
+  EXPECT_THAT(call_target(0, kRelayCopy, request), fails_with(ErrorCode::kInvalidArgument));
 }
 
 TEST_F(CopyTest, RepairRefusesTheUnionOfMembersOfACodedSegment) {
