@@ -55,6 +55,10 @@ TEST_F(ThreeDomainKnownIssueTest, FaultsWhileTheLogHoldsTheLastZoneStopDeletes) 
   const std::vector<ObjectName> names = fill_cluster();
   simulator.run_for(5s);
   disable_empty_zones(target, /*kept_count=*/1);
+  // A running target would still grant the offline zones, and GC could take the last one before the log.
+  target.process.crash_process();
+  target.process.start_process();
+  simulator.run_for(5s);
   bool holds_last_zone = false;
   simulator.on_probe = [&](Process&, std::string_view name) { holds_last_zone |= name == "log.last_zone_borrowed"; };
   TaskScope scope;
