@@ -33,6 +33,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [placement.md](placement.md) | Bounded against random target triples |
 | | [garbage-collection.md](garbage-collection.md) | Write amplification and admission at 85% fill |
 | | [gc-pacing.md](gc-pacing.md) | Whole outputs, and the rates of GC and writes |
+| | [gc-traffic.md](gc-traffic.md) | The default zone size, and reading a victim once |
 | | [full-cluster-deletes.md](full-cluster-deletes.md) | Deletes that need more space than the reserve has |
 | | [zone-exhaustion.md](zone-exhaustion.md) | Why faults used up the reserve, and the rule that each step returns its zones |
 | | [zone-classes.md](zone-classes.md) | Reservations in ordered classes, their model, and few large zones |

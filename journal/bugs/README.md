@@ -259,7 +259,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A restored snapshot reused a version of the list of targets, and the rebuild lost writes](snapshot-reuses-list-version.md)
 - [A stale drive was erased before anything had read the remaining copy](stale-drive-erased-before-a-scrub.md)
 - [A stale drive with the last intact copy was erased](stale-drive-erased-with-last-copy.md)
-- [After two drives return with old contents, writes get 507 below 85% full (open)](stale-drives-cause-507.md)
+- [After two drives returned with old contents, 507 outlasted the shortage](stale-drives-cause-507.md)
 - [Two stale drives stayed unused for a minute while writes got 507](stale-drives-idle-during-507.md)
 - [A restored trip that grew kept a wrong MD5](stale-md5-in-metadata.md)
 - [rclone's age filters deleted or skipped a trip that had just grown](stale-mtime-in-metadata.md)

@@ -1,0 +1,56 @@
+# Default zone size, and GC's drive traffic
+
+## Problem
+
+The default local cluster is limited by its disk, which moves about 2.5 GB/s. With a write amplification (WA) of 3.5, an append costs 10.5 chunks of writes,
+7.5 of GC's reads, and 1.15 of clients' reads. Floors, open segments and running evacuations take a number of zones that does not shrink with the target, so 512 zones
+per target leave little garbage.
+
+Unless stated, figures are single closed loops of `fleet` at 85% on the default shape, after a warm-up of one turnover. The machine and its disk were loaded, so WA is the reliable figure.
+
+## Zone size
+
+| Zone size | Zones per target | WA |
+| --- | --- | --- |
+| 4 MiB, in 0.3.0 on an [idle machine](benchmark-rows.md#baseline) | 512 | 3.47 to 4.38 |
+| 2 MiB | 1,024 | 2.18 |
+| 1 MiB | 2,048 | 2.04 |
+| **1,040 KiB** | 2,016 | 1.88 to 2.01, in five runs or phases |
+
+A zone of 1 MiB holds 15 chunks of 64 KiB, because of its header and their envelopes, and 5.5% of it stays empty. With 16 KiB more it holds 16. Records of 96 KiB, which large bodies
+use, fill 93% of such a zone instead of 98%, so a cluster of large objects is full earlier.
+
+`cluster up` takes the largest of 4 MiB, 2,064 KiB and 1,040 KiB that gives a target 1,000 zones and a gateway thread 3,000. A target's own default stays 4 MiB: it does not know the
+cluster's shape, and a target that is added later must match the others.
+
+## Range count and threads
+
+Neither default changed. The balancer already allows one range per 85 segments, and more ranges than threads only with 300 each. A limit of 1,500 zones per range
+would leave a third of the benchmark shape's threads without a range, where CPU is the limit. Smaller zones give each range that many without idling a thread.
+A gateway's default is one thread already.
+
+## Reading a victim once
+
+All three targets read the same survivors from their own drives. Now one reads them, and appends them to the other two while it writes its own copy. That costs two chunks of network traffic per
+survivor, so it applies only while every target's writes take 2 ms or more, which on an SSD means that they queue. If a link is the limit instead, the drives do not queue. One target that is much slower
+than the others gets separate copies, because only those show which is late. The gateway supervises all three targets, so a silent one ends the copy as soon as before.
+
+Variants alternated on one cluster with zones of 1,040 KiB, for two phases of 4 s each. About half of the copies were relayed, because the rule then
+excluded suspected targets, and latencies that differed by 25 ms. It now allows both.
+
+| GC's band; victims per group; evacuations per range | Relayed | Appends/s | WA |
+| --- | --- | --- | --- |
+| 0.8%; 12; 2 | No | 2,732; 3,201 | 1.91; 2.01 |
+| **The same** | Yes | 3,483; 3,729 | 1.88; 1.98 |
+| 2%; 12; 2 | Yes | 2,154; 3,688 | 2.05; 2.09 |
+| 2%; 12; 4 | Yes | 3,076; 4,002 | 2.12; 2.15 |
+| 2%; 32; 2 | Yes | 1,196; 1,294 | 5.51; 5.85 |
+| 2%; 32; 4 | Yes; no | 949; 1,059, and 949; 540 | 7.0 to 7.1; 6.6 to 10.3 |
+| 0.8%; 32; 4 | Yes | 2,746; 1,880 | 2.78; 3.20 |
+
+The wrong guess was that small zones need larger groups, because appends waited in the throttle for 100 ms while deletes took 20. The disk was saturated, and the throttle only followed it.
+Why groups of 32 triple WA was not established. Their outputs may exceed the drives' active zones, which seals them early.
+
+**Not built.** A cache that merges the three targets' reads would depend on their timing. Slack in the benchmark shape was not changed: [more concurrency and a wider band](gc-pacing.md) had failed there before.
+
+The random simulation's drives are too fast for this rule. With the threshold at 0, 190 seeds with faults, full clusters and upgrades passed. `RelayedCopyTest` covers the real one.
