@@ -35,9 +35,11 @@ struct VictimScanner::ScanResult {
   Garbage chunk_garbage;
   Garbage index_garbage;
   Candidates candidates;
-  uint64_t tail_garbage = 0;          // The dead records of the log segments in the root.
-  double tail_reclaimable_count = 0;  // In segments.
-  double tail_conversion_count = 0;   // The coded segments that the tail would fill.
+  uint64_t tail_garbage = 0;                                   // The dead records of the log segments in the root.
+  double tail_reclaimable_count = 0;                           // In segments.
+  double tail_conversion_count = 0;                            // The coded segments that the tail would fill.
+  std::vector<std::pair<int64_t, SegmentId>> leased_segments;  // Dead ones, with their data_time_ms.
+  std::vector<std::pair<SegmentId, double>> leased_victims;    // With their utilization.
 };
 
 Task<Candidates> VictimScanner::find_candidates() {
@@ -48,6 +50,7 @@ Task<Candidates> VictimScanner::find_candidates() {
 
   triples_.finish_scan();
   table_.get_quota().finish_scan();
+  release_leased_segments(scan);
   garbage_bytes_ = scan.chunk_garbage.bytes + scan.index_garbage.bytes;
   double reclaimable_bytes = scan.chunk_garbage.get_reclaimable_bytes();
   // A checkpoint that borrows a zone cancels GC's relocations of index blocks.
@@ -77,6 +80,24 @@ Task<Candidates> VictimScanner::find_candidates() {
   co_return std::move(scan.candidates);
 }
 
+// Readers of deleted versions yield zones well before writes would slow down, but only as many as are missing. The
+// oldest are first, because a reader has probably passed those. Segments that also hold live data are last.
+void VictimScanner::release_leased_segments(ScanResult& scan) {
+  const Headroom& headroom = context_.space.get_headroom();
+  double missing_bytes = (headroom.get_pressure() - (kOverloadPressure / 2)) * std::max(1.0, headroom.collect_bytes);
+  std::ranges::sort(scan.leased_segments);
+  for (const auto& [data_time_ms, segment_id] : scan.leased_segments) {
+    if (missing_bytes < 0) return;
+    releaser_.request_release(segment_id);
+    missing_bytes -= static_cast<double>(context_.targets.get_min_zone_capacity());
+  }
+  if (missing_bytes < 0) return;
+  for (const auto& [segment_id, utilization] : scan.leased_victims) {
+    if (const pb::Segment* segment = context_.find_segment(segment_id))
+      add_candidate(*segment, utilization, scan.candidates.victims);
+  }
+}
+
 void VictimScanner::evaluate_segment(const pb::Segment& segment, ScanResult& scan) {
   const SegmentId segment_id = segment.segment_id();
   if (segment.record_limit() > 0) triples_.add_segment(segment);
@@ -94,11 +115,13 @@ void VictimScanner::evaluate_segment(const pb::Segment& segment, ScanResult& sca
     return;
   }
   if (utilization == 0 && is_dead(segment)) {
-    // Readers of deleted versions yield their zones well before writes would slow down.
     const bool is_leased = segment.kind() != pb::SEGMENT_KIND_CHECKPOINT && segment.record_limit() > 0 &&
                            (peers->has_read_lease || context_.range.has_read_lease(segment_id));
-    if (!is_leased || context_.space.get_headroom().get_pressure() >= kOverloadPressure / 2)
+    if (is_leased) {
+      scan.leased_segments.emplace_back(segment.data_time_ms(), segment_id);
+    } else {
       releaser_.request_release(segment_id);
+    }
     return;
   }
   const uint64_t zone_capacity = context_.targets.get_min_zone_capacity();
@@ -113,7 +136,12 @@ void VictimScanner::evaluate_segment(const pb::Segment& segment, ScanResult& sca
   if (!table_.is_available(segment_id)) return;
   // An eviction writes two manifests, which may leave another sparse checkpoint segment.
   if (segment.kind() == pb::SEGMENT_KIND_CHECKPOINT && table_.is_relocation_delayed()) return;
-  if (context_.space.get_headroom().needs_collection) add_candidate(segment, utilization, scan.candidates.victims);
+  if (!context_.space.get_headroom().needs_collection) return;
+  if (context_.range.has_reader_of_ended_version(segment_id)) {
+    scan.leased_victims.emplace_back(segment_id, utilization);
+  } else {
+    add_candidate(segment, utilization, scan.candidates.victims);
+  }
 }
 
 // Each range converts its own records of a shared segment, so that each fills whole outputs.

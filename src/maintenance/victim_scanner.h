@@ -40,6 +40,7 @@ class VictimScanner {
  private:
   struct ScanResult;
 
+  void release_leased_segments(ScanResult& scan);
   void evaluate_segment(const pb::Segment& segment, ScanResult& scan);
   void add_conversion(const pb::Segment& segment, ScanResult& scan) const;
   void add_candidate(const pb::Segment& segment, double utilization, CandidateMap& candidates) const;

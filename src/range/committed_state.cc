@@ -44,7 +44,10 @@ void CommittedState::apply_object_effects(std::string_view key, const pb::LogRec
     offset += links.lengths(index);
   }
 
-  for (const pb::StreamId& id : record.drop_streams()) index_.drop_stream(key, to_stream_id(id));
+  for (const pb::StreamId& id : record.drop_streams()) {
+    index_.drop_stream(key, to_stream_id(id));
+    if (id.stream() == 0) read_leases_.end_version(id.version());
+  }
   if (record.has_put_object()) index_.put_object(key, record.put_object());
   if (record.has_set_attributes()) index_.set_attributes(key, record.set_attributes());
   if (record.removed_modified_ms() != 0) {

@@ -317,6 +317,10 @@ bool Range::is_referenced(SegmentId segment_id) const {
 
 uint64_t Range::get_unclaimed_bytes() const { return parts_->log_space.get_unclaimed_bytes(); }
 
+bool Range::has_reader_of_ended_version(SegmentId segment_id) {
+  return parts_->state.get_read_leases().has_reader_of_ended_version(segment_id, parts_->runtime.get_time());
+}
+
 bool Range::has_read_lease(SegmentId segment_id) {
   return parts_->state.get_read_leases().is_leased(segment_id, parts_->runtime.get_time());
 }

@@ -78,6 +78,7 @@ class Range {
   bool is_referenced(SegmentId segment_id) const;
   // Whether a running reader may have locations in the segment. See ReadLeases.
   bool has_read_lease(SegmentId segment_id);
+  bool has_reader_of_ended_version(SegmentId segment_id);
   // Stops writing to the segment and requests a checkpoint, after which neither the root nor the installed checkpoint
   // refers to it, except for index blocks that are still current (see ObjectIndex::request_block_relocation).
   void evict_segment(SegmentId segment_id);

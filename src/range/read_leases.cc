@@ -1,6 +1,7 @@
 #include "range/read_leases.h"
 
 #include <numeric>
+#include <utility>
 
 #include "range/object_queries.h"
 
@@ -25,10 +26,19 @@ void ReadLeases::record_read(const pb::ReadOperation& read, const pb::RangeRespo
   Lease& lease = leases_.back();
   lease.expiry_time = now + kReadLeaseDuration;
   const auto add_segment = [&](SegmentId segment_id) {
-    if (lease.segment_ids.insert(segment_id).second) ++lease_counts_[segment_id];
+    if (!lease.segment_ids.insert(segment_id).second) return;
+    ++lease_counts_[segment_id];
+    if (lease.has_ended_version) ++ended_lease_counts_[segment_id];
   };
+  if (!response.has_object()) end_version(version);  // It may have ended at an earlier owner.
   for (const SegmentId segment_id : read.leased_segment_ids()) add_segment(segment_id);
   for (const pb::Segment& segment : response.chunks().segments()) add_segment(segment.segment_id());
+}
+
+void ReadLeases::end_version(uint64_t version) {
+  const auto entry = leases_by_version_.find(version);
+  if (entry == leases_by_version_.end() || std::exchange(entry->second->has_ended_version, true)) return;
+  for (const SegmentId segment_id : entry->second->segment_ids) ++ended_lease_counts_[segment_id];
 }
 
 bool ReadLeases::is_leased(SegmentId segment_id, TimePoint now) {
@@ -36,10 +46,17 @@ bool ReadLeases::is_leased(SegmentId segment_id, TimePoint now) {
   return now < grace_end_time_ || lease_counts_.contains(segment_id);
 }
 
+bool ReadLeases::has_reader_of_ended_version(SegmentId segment_id, TimePoint now) {
+  remove_expired_leases(now);
+  return ended_lease_counts_.contains(segment_id);
+}
+
 void ReadLeases::remove_expired_leases(TimePoint now) {
   for (; !leases_.empty() && leases_.front().expiry_time <= now; leases_.pop_front()) {
     for (const SegmentId segment_id : leases_.front().segment_ids) {
       if (--lease_counts_[segment_id] == 0) lease_counts_.erase(segment_id);
+      if (leases_.front().has_ended_version && --ended_lease_counts_[segment_id] == 0)
+        ended_lease_counts_.erase(segment_id);
     }
     leases_by_version_.erase(leases_.front().version);
   }

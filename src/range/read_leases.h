@@ -27,12 +27,16 @@ class ReadLeases {
   void record_read(const pb::ReadOperation& read, const pb::RangeResponse& response, TimePoint now);
   // A new owner counts every segment as leased until the previous owner's readers have had time to renew.
   void start_grace_period(TimePoint now) { grace_end_time_ = now + kReadLeaseDuration; }
+  // The version has been deleted or replaced, so its readers cannot follow the moves of GC.
+  void end_version(uint64_t version);
   bool is_leased(SegmentId segment_id, TimePoint now);
+  bool has_reader_of_ended_version(SegmentId segment_id, TimePoint now);
 
  private:
   struct Lease {
     uint64_t version = 0;
     TimePoint expiry_time;
+    bool has_ended_version = false;
     std::set<SegmentId> segment_ids;
   };
 
@@ -42,6 +46,7 @@ class ReadLeases {
   std::list<Lease> leases_;  // By ascending expiry_time.
   std::map<uint64_t, std::list<Lease>::iterator> leases_by_version_;
   std::map<SegmentId, size_t> lease_counts_;
+  std::map<SegmentId, size_t> ended_lease_counts_;  // Of the leases with has_ended_version.
 };
 
 }  // namespace zonestore

@@ -98,11 +98,18 @@ def test_get_of_a_deleted_object_continues_after_a_failover(start_cluster):
     download.verify_remaining_bytes()
 
 
-@expect_failure(AbortedDownloadError, "overwrite-aborts-download")
 def test_get_of_a_deleted_object_continues_although_writes_need_its_zones(download):
     download.s3.delete_object(Bucket="trips", Key=KEY)
     download.write_other_objects(13)
     download.verify_remaining_bytes()
+
+
+def test_stalled_get_of_a_deleted_object_does_not_deny_its_zones_to_writes(download):
+    download.s3.delete_object(Bucket="trips", Key=KEY)
+    for index in range(16):
+        download.s3.put_object(Bucket="trips", Key=f"other-{index}", Body=bytes(20 * MIB))
+    with pytest.raises(AbortedDownloadError):
+        download.verify_remaining_bytes()
 
 
 @pytest.fixture

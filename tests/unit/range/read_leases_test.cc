@@ -36,6 +36,20 @@ TEST(ReadLeasesTest, SegmentIsLeasedUntilItsLastLeaseExpires) {
   EXPECT_FALSE(leases.is_leased(kSegmentId, kStartTime + kReadLeaseDuration + 1s));
 }
 
+TEST(ReadLeasesTest, VersionHasEndedOnceItsRenewalFails) {
+  ReadLeases leases;
+  record_first_page(leases, 1, kSingleBatchBytes + 1);
+  pb::ReadOperation renewal;
+  renewal.set_version(1);
+  pb::RangeResponse response;
+  response.mutable_object()->set_version(1);
+  leases.record_read(renewal, response, kStartTime);
+  EXPECT_FALSE(leases.has_reader_of_ended_version(kSegmentId, kStartTime));
+  leases.record_read(renewal, {}, kStartTime);
+  EXPECT_TRUE(leases.has_reader_of_ended_version(kSegmentId, kStartTime));
+  EXPECT_FALSE(leases.has_reader_of_ended_version(kSegmentId, kStartTime + kReadLeaseDuration));
+}
+
 TEST(ReadLeasesTest, NewOwnerLearnsLeasesDuringItsGracePeriod) {
   ReadLeases leases;
   leases.start_grace_period(kStartTime);
