@@ -89,6 +89,6 @@ No limit of an existing fault test on real processes was raised, and every forme
 
 ## What remains
 
-- At 5% loss on all links, needless exclusions can lengthen a wait beyond 10 s. It is a [known issue](../docs/known-issues.md).
+- At 5% loss on all links, needless exclusions can lengthen a wait beyond 10 s. A [later rule](link-failure-detector.md#tuning-on-real-tcp) made them rarer.
 - A lossy gateway or target replaced a healthy controller in 3 of 33 runs, and also once in 0.3.0. The new term forgets the exclusions for 1 to 2 s.
 - For under 1 s after a node pauses, the status can show `controller_unreachable` for it. A controller that is cut off together with etcd's leader lists all other nodes as down until it is replaced, as in 0.3.0.

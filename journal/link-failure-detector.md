@@ -101,6 +101,9 @@ those links clean. The graphs were replayed through variants of the rule, togeth
 | Three | 0.6 | 1 | None |
 | Two (chosen) | 0.6 | 0 | None |
 
+The rule was chosen on those graphs. In 30 later periods of 6 s at 5%, a replay without the exception below made 2 wrong exclusions, against 11. With the final binary on a loaded machine,
+one of nine periods of 25 s excluded two healthy nodes, 1.9 s after its start. The longest waits of those three runs were 9.0, 9.1 and 9.7 s, against 8.8 s with 0.3.0. So wrong exclusions are rarer, not gone.
+
 The price is that a mildly lossy node stays included while a second one is too mild to be selected. A link between two gateways that loses every probe still excludes one, because no request can be forwarded over it.
 
 **A failure was confirmed without a new probe.** A thread with many links in doubt probes each every 800 ms. After a partition had healed, two polls 500 ms apart returned the same old results, and the
@@ -116,6 +119,7 @@ ready gateway was excluded: `ManyDomainReadinessTest.UnreadyWithOnlyAThirdOfTheD
 
 ## What remains
 
+- At 5% loss on all links, a healthy node is still excluded briefly at times, and TCP alone makes waits approach 10 s.
 - When heavy loss moves from one of two gateways to the other, healthy targets are excluded for a few seconds.
 - At 5 to 7% a gateway is often included again once or twice, because its first exclusion has no hold.
 - A link that is slow but delivers each probe in time is not detected, nor is one whose round trip exceeds 300 ms usable. `stall_timeout` and the starvation detector cover the first case.

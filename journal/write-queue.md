@@ -97,6 +97,24 @@ Each sender with a ticket polls ten times per second, which was not measured at 
 - **A deadline at the owner failed again.** A shed write is absent from the queue while the reply and its next ticket cross a saturated link, about 300 ms, and younger ones pass it.
 - **Each 503 costs a write its position for the client's retry delay.** With a limit of 1 s and a delay of 200 ms, younger writes took a sixth of the rate during the whole backlog.
 
+## On real processes, with one queue
+
+The servers had three cores and the generator one, of a machine with a load of 80 to 120, so only large differences mean anything. The later binary also has other changes of 0.4.0,
+except in the first run of `outage-backlog`. No idle machine has run these rows, or `main`, with this change.
+
+| Row | Figure | The first design | One queue |
+| --- | --- | --- | --- |
+| `overload`, 1,024 connections, three runs each | Goodput / closed loop | 112, 128, 108% | 108, 117, 100% |
+| | Appends/s | 3,480, 3,494, 3,432 | 3,999, 3,595, 3,416 |
+| | Longest wait in s | 1.3, 1.6, 2.5 | 1.2, 1.5, 1.7 |
+| | 503s | 12,933, 11,638, 9,263 | 25,796, 20,311, 22,560 |
+| `overload`, 4,096 connections | Goodput / closed loop | 65, 97% | Not run |
+| `outage-backlog`, 2,048 connections | Latency / bound | 1.28 | 1.24, and 1.58 in a run that drained at only 59% of the peak |
+| The same with 512 | Latency / bound; in the order of arrival | Not run | 1.11; 1.07 |
+
+**The goodput target is met, and the bound after an outage is still missed**, also in the order of arrival. The first second after the restart served about half of the later rate, whose cause was not found.
+The 503s doubled, probably because the wait for GC now counts toward the 200 ms. Neither that nor the slow run was examined.
+
 ## Not built
 
 | Part of the first design | Why not |

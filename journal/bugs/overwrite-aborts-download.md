@@ -39,17 +39,23 @@ That costs one more serialized page per GET above 256 KiB, and a GET whose segme
 The first draft also retried before the first byte, and so answered 503 where the S3 layer used to open the new version. A scenario showed that.
 The tests are `ReadLeaseTest.GetOfADeletedObjectRetriesUnavailableTargets` and `FailureBeforeTheFirstByteReportsTheChangedObject`.
 
+**Third fix.** Under space pressure, GC released all leased segments at once. It now releases only as many as are missing, the oldest first, because a sequential reader has passed those.
+That alone failed at 98 of 100 MiB: the object's last segment also held the next object, and GC evacuated it. The owner now marks a lease when its version is dropped, or when a renewal
+does not find it, and such a segment is GC's last candidate. Marking every lease would have kept GC from most segments that the main job reads.
+Moving the deleted version's chunks was not built. It needs log records for readers, and would let a stalled reader deny space to writes.
+
 ## What remains
 
 The two clients still join two objects if the connection closes for any reason and the key was replaced. They name no version, so no server can prevent that.
 The gateway closes a GET of a replaced or deleted version in these cases:
 
-- GC needs space, and resets one of its segments, or evacuates one that holds other objects too, which no lease delays. Repair, a drain or rebalancing can move the saved replicas too.
+- The free zones fall to half the pressure at which writes slow down, and the segments that the reader has passed do not supply the rest. Writes have priority. A segment that it shares with live
+  objects is not protected from the GC of another range, nor by a new owner before the first renewal. Repair, a drain or rebalancing can move the saved replicas too.
 - One of its segments [would need a repair](leased-segment-keeps-a-stale-drive.md), because a replica is lost, damaged or draining, or two are unreachable.
 - The lease ends, and GC then resets a segment: the bucket is deleted, no renewal arrives for 10 s, or the owner changes and the version has over 4,096 segments.
 - The version ends before the pages are saved, within one round trip to the owner per 512 chunks.
 - The pages exceed a memory limit: from about 35 GB in 64 KB chunks, or 4 GB if each chunk is in another segment.
 
 **Tests.** `test_get_continues_after_an_overwrite`, `test_zones_of_a_deleted_object_are_reset_only_after_its_get`,
-`test_get_of_a_deleted_object_continues_after_a_failover` and `ReadLeasesTest`. Expected to fail:
-`test_get_of_a_deleted_object_continues_although_writes_need_its_zones` and `test_resumed_download_has_one_version`.
+`test_get_of_a_deleted_object_continues_after_a_failover` `test_get_of_a_deleted_object_continues_although_writes_need_its_zones`,
+`test_stalled_get_of_a_deleted_object_does_not_deny_its_zones_to_writes` and `ReadLeasesTest`. Expected to fail: `test_resumed_download_has_one_version`.
