@@ -64,6 +64,17 @@ On a loaded machine, with two gateways and six targets; `failover.py` ran twice 
 **The goal of 2.2 times 0.3.0's rate is missed: it is 1.93 times.** The bytes would allow 12,500 appends/s, but the links are only 76 to 80% busy, against 96% with `direct`.
 The likely cause is that downloads are now half of a link's traffic. Each is a burst of about 70 chunks on its own connection, while a range's rounds share one. The closed loop's 256 requests collect at the gateway
 that has the downloads, and the others idle. With trips of a tenth of that size and links of 500 Mbit/s, the seven gateways that had ranges were 94% busy.
+With 1,024 requests in flight instead of 256, links of 700 Mbit/s went from 63% to 88%, but writes were refused.
+
+**Smoothing the reads was not adopted, because its gain is not shown.** `ReadPacer` allows bursts of 0.25 s, and two unpaced streams. The first attempt always paced with bursts of 0.02 s.
+[smooth-reads.patch](smooth-reads.patch) does so only while appends queue for over 10 ms. These runs had links of 600 Mbit/s and trips of about the row's size, on a machine with a load of 60 to 130:
+
+| Appends/s | Unchanged | Smoothed |
+| --- | --- | --- |
+| Before [batching](batching.md) | 2,726, 2,697 | Always: 3,451, 2,187 |
+| At 487acce2 | 3,374 | The patch: 3,608, 3,286 |
+
+Above 3,250 the links were over 90% busy. So the later code may reach the goal unchanged. Measure `link-limited-owner` on an idle machine, and try the patch, also on `main`, if it does not.
 
 ## Tests
 
