@@ -28,7 +28,7 @@ Hedges, barriers, rounds with at most 1 KiB of payload, and rounds over an uncon
 The question follows the round through the same queue, so it may arrive just after it, when no replica has had time to answer. The relay therefore waits until it has had the round for half a hedge delay.
 
 **One rule for new and for failed links.** A gateway thread relays over a link only after the relay has sent 10,000 bytes over it, and a late or failed forward withdraws that. The test runs in the background
-while rounds go directly, so no round waits for a connection between targets. A failed link costs each thread that had confirmed it one hedge. With a lifetime of 10 s for a confirmation,
+while rounds go directly, so no round waits for a connection between targets. A new cluster of 72 targets had no retry in its first 4 s, and relayed 86% of the bytes. A failed link costs each thread that had confirmed it one hedge. With a lifetime of 10 s for a confirmation,
 4% of the bytes went directly at 1,800 appends/s. With 60 s it is under 1% at 9,700/s.
 
 **The relay is the replica with the lowest random id.** One relay per triple would need a third of the connections, but leaves all the work of a three-target cluster to one target.
@@ -88,3 +88,4 @@ Two of three seeds relay. A quarter give the relay only 128 KiB.
 
 **The last one was at first not detected.** The takeover schedules wrote chunks of 100 bytes, which go directly, and sent a read before the stale append, so that a barrier met the seal first.
 Their cut links also had to include the relay's: until they did, `hedged_location` was detected by 15 of 1,200 seeds instead of 34.
+`restart_does_not_seal`, which earlier needed 2,274 seeds, crashes some of the first 3,000, but none reports its expected violation. No longer search was run.
