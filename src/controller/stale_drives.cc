@@ -31,14 +31,16 @@ StaleDrivePolicy::Action StaleDrivePolicy::get_action() const {
 StaleDrivePolicy::Action StaleDrivePolicy::select_action(const ClusterSummary& summary) const {
   if (summary.is_fully_replicated()) return Action::kErase;
   if (!summary.has_read_logs) return Action::kKeep;
+  const pb::ClusterSpace space = make_cluster_space(state_, summary);
   const bool lacks_repair_zones =
-      summary.is_fully_readable() &&
-      (summary.lacks_repair_zones || lacks_repair_space(make_cluster_space(state_, summary)));
+      summary.is_fully_readable() && (summary.lacks_repair_zones || lacks_repair_space(space));
   const bool is_repair_blocked = state_.uptime - repair_progress_time_ >= kBlockedRepairTimeout;
   // They do not help while a third failure domain is down.
   const bool needs_down_target =
       summary.has_down_target && summary.writable_or_stale_domains.size() < kRequiredFailureDomainCount;
-  const bool are_writes_blocked = compute_placeable_space(summary.domain_free_zone_counts) < 1;
+  // The free zones include the reserves, so writes can get 507 while some remain.
+  const bool are_writes_blocked =
+      space.gc().is_out_of_space() || compute_placeable_space(summary.domain_free_zone_counts) < 1;
   const bool is_needed = lacks_repair_zones || (are_writes_blocked ? !needs_down_target : is_repair_blocked);
   return is_needed ? Action::kReadmit : Action::kKeep;
 }

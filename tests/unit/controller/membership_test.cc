@@ -146,6 +146,15 @@ TEST_F(StaleDrivePolicyTest, ReadmitsDriveAtOnceIfTheOthersCannotHoldTheData) {
   EXPECT_TRUE(is_readmitted_within(5s));
 }
 
+// The other drives still have free zones, but only their reserves.
+TEST_F(StaleDrivePolicyTest, ReadmitsDriveAtOnceIfWritesAreRefusedForSpace) {
+  start_cluster({});
+  workload_.under_replicated_segments = 5;
+  EXPECT_FALSE(is_readmitted_within(20s));
+  workload_.gc.set_is_out_of_space(true);
+  EXPECT_TRUE(is_readmitted_within(5s));
+}
+
 TEST_F(StaleDrivePolicyTest, OnlyANewMinimumOfUnderReplicatedSegmentsPostponesTheReadmission) {
   start_cluster({});
   targets_["target-1"]->report.mutable_drives(0)->set_state(pb::DRIVE_STATE_STALE);
