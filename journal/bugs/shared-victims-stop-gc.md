@@ -42,3 +42,6 @@ Step 2 uses the targets' own counts instead. **The cost** is about a fifth of th
 took its working space from the reserve.
 
 **Test.** `LateSplitTest`. Before the fix, four of eight runs failed.
+
+With real processes, 56 of 56 runs of the fixed code ended without a 507, four or eight at a time on 16 busy cores. That proves little: the old code also passed all 32 of its runs there, half of them
+with a delayed split. The link to the fault test's stalls rests on the equal counts of free zones.
