@@ -109,11 +109,12 @@ except in the first run of `outage-backlog`. No idle machine has run these rows,
 | | Longest wait in s | 1.3, 1.6, 2.5 | 1.2, 1.5, 1.7 |
 | | 503s | 12,933, 11,638, 9,263 | 25,796, 20,311, 22,560 |
 | `overload`, 4,096 connections | Goodput / closed loop | 65, 97% | Not run |
-| `outage-backlog`, 2,048 connections | Latency / bound | 1.28 | 1.24, and 1.58 in a run that drained at only 59% of the peak |
+| `outage-backlog`, 2,048 connections | Latency / bound | 1.28 | 1.24; with the other changes 1.58, 1.53 and 1.19, the last of which is 1.04 in the order of arrival |
+| | Rate while draining / peak | 161% | 176%; 59, 69 and 134% |
 | The same with 512 | Latency / bound; in the order of arrival | Not run | 1.11; 1.07 |
 
 **The goodput target is met, and the bound after an outage is still missed**, also in the order of arrival. The first second after the restart served about half of the later rate, whose cause was not found.
-The 503s doubled, probably because the wait for GC now counts toward the 200 ms. Neither that nor the slow run was examined.
+The 503s doubled, probably because the wait for GC now counts toward the 200 ms. That was not examined. Nor were the two runs that drained below the peak: the machine's load or a regression may have caused them.
 
 ## Not built
 
