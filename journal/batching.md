@@ -73,8 +73,42 @@ A real cluster showed another. The first tolerance suited Poisson arrivals, and 
 
 **The old pacers stay,** although one mechanism was the aim. They apply at once to any overload, also of reads, and they cannot slow down a hot key. A trial needs up to 2 s, and fails whenever the load is falling.
 
+## Result
+
+2de02592 against 0.3.0, in three alternating runs on an idle machine, with direct replication and without a new optimization profile. This includes the removed query, and the release's other changes.
+
+| | 0.3.0 | With batching |
+| --- | --- | --- |
+| µs per append at 2,000/s, which is not batched | 1,345, 1,375, 1,282 | 1,136, 1,001, 1,033 |
+| At 5,600/s | 1,170, 1,122, 1,067 | 724, 717, 675 |
+| At 10,000/s | 1,017, 1,018, 1,024 | 550, 499, 535 |
+| Peak appends/s | 15,703, 18,903, 17,712 | 21,020, 19,294, 21,538 |
+| Appends/s of one client | 1,228, 1,215, 1,293 | 1,494, 1,817, 1,764 |
+| Of eight clients | 7,294, 7,955, 7,792 | 9,770, 9,790, 9,266 |
+
+Both targets are missed: 0.53 times the CPU instead of 0.5, and 1.19 times the peak instead of 1.5. Batching was not measured with relayed replication, nor were large reads beside batched writes.
+
+## What remains
+
+One profile of a prototype with fixed intervals, on a loaded machine, as shares of the gateways' and targets' samples:
+
+| Part | Share |
+| --- | --- |
+| Sends, with their TCP processing and wake-ups | 26% |
+| Receives; their copies | 9%; 7% |
+| Sleeps and `epoll_wait` | 5% |
+| Checksums, and copies into drives | 9% |
+| All other user code | 39% |
+| The `poll` for a closed connection | 0.1% |
+
+In a second profile, a gateway's largest separable parts were lookups of keys (2.9% of its samples), GC's scans (2.4%), MD5, signatures and the admission of writes (1.5% each), and read leases (0.8%). None was changed: together they
+could not close the gap of the peak, and the loaded machine could not resolve any of them. Per append, a cluster with three gateway threads sent about 0.9 forwarded requests, 0.75 appends of rounds, 0.55 calls for zones and GC, and 0.25 reads.
+
+We had expected index merges, checkpoints or GC to cause the tail near the peak. In a trace of 5 s at that moderate load, nearly all callbacks that took over 0.4 ms of CPU time were sends of a GET's batch, of up to 1.2 ms, and one other took 2.8 ms. So the likely cause
+is queueing: at 24,000/s each gateway thread is about 70% busy, 24 loops share 16 cores, and an append waits for four iterations of gateways. A peak of 27,000/s at the same utilization needs about 470 µs per append, not 600.
+
 ## Costs
 
-- While a thread batches, every client of it waits, not only vehicles: an append about 7 ms, and a HEAD about 3 ms. A workload of reads alone never starts it.
+- While a thread batches, every client of it waits, not only vehicles: an append about 8 ms, and a HEAD about 3 ms. A workload of reads alone never starts it.
 - A closed loop above 400 writes/s per thread loses 2 to 3% to trials. One whose rate falls by less than 38%, which takes about 100 clients in the benchmark's shape, is batched.
 - If a closed loop replaces an open one at a similar rate, it is batched until the next pause, which is every 16 s.

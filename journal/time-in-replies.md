@@ -31,6 +31,8 @@ Only a reply to a request that follows the write can show that the host was susp
 
 **What is weaker than in 0.3.0:** a write that is never acknowledged, and never retried successfully, can keep an early date. That needs a suspension, and a failure within the next few round trips.
 
+By itself, that took an append at 10,000/s from 925-977 µs to 767-836 ([all runs](batching.md#each-change-by-itself)), and at 24,000/s from 569-612 to 537-567.
+
 ## Tests
 
 `SuspendedOwnerTest` and `SharedHostTest` now run at both cluster versions. Two tests of the wait for the query, `SenderThatCannotConfirmTheTimeBecomesUnready` and
