@@ -80,9 +80,11 @@ void start_epoch(pb::RangeRoot& root, pb::RangeOwner owner) {
 void RangeAssigner::record_report(const Member& owner, const pb::RangeReport& report) {
   RangeEntry* range = find_value(state_.ranges, report.range_id());
   if (range == nullptr || range->root.epoch() != report.epoch() || state_.find_owner(*range) != &owner) return;
-  if (report.awaits_zones()) range->blocked_version = owner.reported_version;
+  // Free zones do not help a range whose segment is only on absent or stale drives.
+  const bool is_blocked = report.awaits_zones() && report.unreadable_segments() == 0;
+  if (is_blocked) range->blocked_version = owner.reported_version;
   if (report.state() == pb::RANGE_STATE_SERVING) {
-    if (!report.awaits_zones()) range->blocked_version.Clear();
+    if (!is_blocked) range->blocked_version.Clear();
     if (range->has_report() && report.written_bytes() > range->report.written_bytes()) {
       state_.written_bytes += report.written_bytes() - range->report.written_bytes();
     }

@@ -67,12 +67,20 @@ class Admission {
   Task<Result<void>> readmit_drive(DriveStore& store) {
     ZS_CO_TRY(co_await classify_drives([&](const DriveStore& other) { return &other == &store; }));
     const auto candidate = std::ranges::find(candidates_, &store, &DriveCandidate::store);
-    if (candidate->classification != DriveClassification::kStale || !classifier_.can_be_readmitted(*candidate))
-      co_return {};
+    // It is current if an earlier attempt has stored its generation.
+    const bool is_eligible = candidate->classification == DriveClassification::kStale ||
+                             candidate->classification == DriveClassification::kCurrent;
+    if (!is_eligible || !classifier_.can_be_readmitted(*candidate)) co_return {};
     candidate->classification = DriveClassification::kReadmitted;
     store.mark_rolled_back(candidate->inventory.replica_zones);
+    // Until repair has replaced the contents that it lacks, a rebuild must count those as an absent drive.
+    if (state_.absent_drive_ids.contains(store.get_drive_id())) {
+      add_target_drive(kUnknownDriveId, 0);
+      pb::DriveMembership& membership = *store.get_superblock_log().get_next_superblock().mutable_membership();
+      membership.add_target_drives()->set_drive_id(kUnknownDriveId);
+    }
     ZS_CO_TRY(co_await add_drives());
-    state_.absent_drive_ids.erase(store.get_drive_id());
+    if (state_.absent_drive_ids.erase(store.get_drive_id()) > 0) state_.absent_drive_ids.insert(kUnknownDriveId);
     co_return {};
   }
 

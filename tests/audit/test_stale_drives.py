@@ -1,0 +1,67 @@
+"""Audits three targets, so that every write needs the drives that return with old contents."""
+
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from support.faults import crash_nodes, find_busiest_gateway, kill_nodes, list_names, start_nodes, wait_until_healthy
+from support.process import BINARY, wait_until
+
+from audit.checker import check_history
+from audit.history import Request, load_history
+from audit.recorder import Recorder
+from audit.s3_protocol import Store
+from audit.workload import Workload, read_back_objects, run_clients
+
+
+def copy_drives(cluster, targets, image_directory):
+    with crash_nodes(cluster, targets):
+        for target in targets:
+            shutil.copytree(cluster.get_node(target)["data_directory"], image_directory / target)
+
+
+def restore_drives(cluster, targets, image_directory):
+    with crash_nodes(cluster, targets):
+        for target in targets:
+            shutil.copytree(image_directory / target, cluster.get_node(target)["data_directory"], dirs_exist_ok=True)
+
+
+def count_readmissions(cluster, target):
+    return Path(cluster.directory, "logs", f"{target}.log").read_text().count("readmitting stale drive")
+
+
+def test_promises_hold_while_two_drives_are_readmitted_twice(start_cluster, tmp_path, tmp_path_factory):
+    cluster = start_cluster(gateways=2, targets=3, drives=1, drive_size="512MiB", zone_size="1MiB")
+    cluster.configure_gateways("chunk_cache_size", 0)  # A cached chunk would hide the loss of its replicas.
+    store = Store(cluster.endpoints, "audit", **cluster.credentials)
+    assert Recorder(store, tmp_path).execute_request(Request("create_bucket", "")).status == 200
+    locate_command = [str(BINARY), "locate", "--dir", str(cluster.directory)]
+    workload = Workload(
+        store, tmp_path, locate_command, process_count=1, thread_count=4, start_s=time.monotonic(), duration_s=25
+    )
+    *stale_targets, intact_target = list_names(cluster, "target")
+    image_directory = tmp_path_factory.mktemp("images")
+
+    with ThreadPoolExecutor() as executor:
+        clients = executor.submit(run_clients, workload)
+        time.sleep(1)
+        copy_drives(cluster, stale_targets, image_directory)
+        for count in (1, 2):
+            wait_until_healthy(cluster)
+            time.sleep(1)
+            restore_drives(cluster, stale_targets, image_directory)
+            wait_until(
+                lambda count=count: all(count_readmissions(cluster, name) == count for name in stale_targets),
+                "both drives are readmitted",
+            )
+            with crash_nodes(cluster, [find_busiest_gateway(cluster)]):
+                pass
+        clients.result()
+    shutil.rmtree(image_directory)
+    wait_until_healthy(cluster)
+    kill_nodes(cluster, [intact_target])
+    read_back_objects(workload)
+    start_nodes(cluster, [intact_target])
+
+    assert check_history(load_history(tmp_path)) == []
