@@ -28,7 +28,10 @@ class PlantedBug:
 
 
 def load_bug(patch_path: Path) -> PlantedBug:
-    fields = dict(re.findall(r"^(Expected|Options): (.*)$", patch_path.read_text(), re.MULTILINE))
+    text = patch_path.read_text()
+    if re.search(r"^@@ -\d+,0 ", text, re.MULTILINE):
+        sys.exit(f"{patch_path} has a hunk without a '-' line, which applies even after the source has moved")
+    fields = dict(re.findall(r"^(Expected|Options): (.*)$", text, re.MULTILINE))
     return PlantedBug(patch_path, fields["Expected"], fields.get("Options", "").split())
 
 

@@ -124,6 +124,19 @@ TEST_F(LateMutationTest, GatewayNoticesItsIsolationWhileItForwardsAPut) {
   expect_no_effect();
 }
 
+TEST_F(LateMutationTest, WriteThatAnIsolatedOwnerHasLoggedDoesNotUndoALaterOne) {
+  constexpr uint64_t kLaterSize = 7;
+  hold_put_in_isolation(owner);
+  set_all_links(owner, LinkState::kConnected);
+  const uint64_t id = client.allocate_id();
+  const Request put{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, kLaterSize)};
+  run_task(retry_until_definite("replace the trip", 10s, [&] { return client.execute_request(trip, put, {owner}); }));
+  simulator.run_for(2s);
+  EXPECT_TRUE(scope.empty());
+  trip_size = kLaterSize;
+  expect_complete_trip();
+}
+
 // At this version a query of the time precedes each write.
 class FirstVersionLateMutationTest : public LateMutationTest {
  protected:

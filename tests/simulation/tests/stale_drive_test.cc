@@ -39,13 +39,17 @@ class StaleDriveTest : public ScenarioTest {
   void expect_trip_on_drive(const Node& target) {
     if (run_task(client.get_object(trip, {}, {})).observation.bytes.size() == trip_size) return;
     const SimulatedMedia::Snapshot& image = images.at(&target);
+    int checked_zone_count = 0;
     for (ZoneId zone_id = 0; zone_id < image.zones.size(); ++zone_id) {
       if (image.table.get_written_bytes(zone_id) < kChunkSize) continue;
+      ++checked_zone_count;
       const auto& writes = target.drives.front().get_state().zones[zone_id].writes;
-      ASSERT_GE(writes.size(), image.zones[zone_id].writes.size()) << "zone_id=" << zone_id;
-      EXPECT_TRUE(writes.front().data.view() == image.zones[zone_id].writes.front().data.view())
-          << "zone_id=" << zone_id;
+      const auto& image_writes = image.zones[zone_id].writes;
+      ASSERT_GE(writes.size(), image_writes.size()) << "zone_id=" << zone_id;
+      for (size_t index = 0; index < image_writes.size(); ++index)
+        EXPECT_TRUE(writes[index].data.view() == image_writes[index].data.view()) << "zone_id=" << zone_id;
     }
+    EXPECT_GT(checked_zone_count, 0);
   }
 
   void expect_deletion_within(Duration timeout) {

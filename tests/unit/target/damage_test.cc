@@ -200,6 +200,22 @@ TEST_F(DamageTest, ScrubberFindsDamageInPayloadsHeadersAndFooters) {
   EXPECT_EQ(read_presences(replicas[3], 2), "PP");
 }
 
+TEST_F(DamageTest, ScrubberFindsTheHeaderOfAnotherZone) {
+  const pb::Replica replica = create_replica(0, {0, 1});
+  const pb::Replica other_replica = create_replica(0, {0});
+  ASSERT_THAT(seal_replica(replica), is_successful());
+  runtime.run_for(5s);
+  SimulatedMedia::Snapshot image = media[0][0].take_snapshot();
+  image.zones.at(locate_zone(replica).zone_id).writes.front().data =
+      image.zones.at(locate_zone(other_replica).zone_id).writes.front().data;
+  media[0][0].restore_snapshot(std::move(image));
+  runtime.run_for(config.scrub_interval);
+  const pb::ReportZonesResponse report = report_zones(0);
+  ASSERT_EQ(report.entries_size(), 2);
+  for (const auto& entry : report.entries())
+    EXPECT_EQ(entry.damaged(), entry.replica().replica_id() == replica.replica_id());
+}
+
 TEST_F(DamageTest, CorruptFooterDoesNotCountAsUnreadableDataInAnyBoot) {
   const pb::Replica replica = create_replica(0, {0, 1});
   ASSERT_THAT(seal_replica(replica), is_successful());
