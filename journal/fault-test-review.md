@@ -242,3 +242,44 @@ was relaxed. Nothing had to be reverted.
 | Scenarios accept other seeds | The default is still 7 |
 | Fake gateways report an unknown utilization by default | It differs from the old default only during a space backlog, which no earlier test reported |
 | Twenty planted bugs follow moved code | Their expected violations are unchanged. [simulation.md](simulation.md) reports all 26 as detected at d2487f3 |
+
+## Eighth review: d5c2c6e6 to b75052ce
+
+By an independent tester (a model) that wrote none of these changes. The verdicts come from the diffs, unless a run is named. No limit or default seed was relaxed.
+
+### Weaker, and restored
+
+| Change | Finding | Now |
+| --- | --- | --- |
+| `commit_quorum` and `barrier_quorum` became insertions at a line number | The source had moved by 20 lines, so they landed outside any function, and the first was seen not to compile. `run.py --check` still passed | They and `relay_acknowledges_alone` replace a line, and `run.py` refuses a pure insertion. Seeds 2, 40 and 1 detect them. The other planted bugs were not rerun |
+| `KeepsStaleDriveThatBlocksPlacementWhileASegmentHasNoVerifiedCopy` became a test of the logs alone | It hid [a loss of data](stale-drive-readmission.md#bugs) | Fixed, with `ThreeOldCopiesTest` |
+| `expect_trip_on_drive` compared only the first write of each zone, and passed without any zone | That write is the header | It compares every write, and needs a zone |
+| `RequestedScrubTest` was deleted | It was the only test of a zone with another zone's header, which the periodic scrubber also checks | `ScrubberFindsTheHeaderOfAnotherZone` |
+| `OwnerNoticesItsIsolationWhileAWriteAwaitsTheTime` runs only at version 1 | At version 2 that PUT succeeds, because the owner has logged it before it notices the isolation. Nothing tested that | `WriteThatAnIsolatedOwnerHasLoggedDoesNotUndoALaterOne`. The 503 that docs/promises.md describes does not apply to such a write |
+
+### Weaker, and unchanged
+
+| Change | Finding |
+| --- | --- |
+| `UndecidedDeleteTest` accepts an object that remains and is unreadable | The product is weaker, after faults of three drives |
+| `UndiscoveredDamageTest`, `DamagedBackingReplicaDoesNotPermitErasure` and `TornFooterTest` forbid an erasure, instead of requiring a stale drive | Their images lack the trip, so they cannot notice a reset of single zones. Only the tests with `expect_trip_on_drive` can |
+| The fixtures of `tests/fault` use relayed replication | Direct replication, the default on loopback, keeps two process fault tests and the local audit. The drive and partition tests no longer have it |
+| The simulator draws either kind of replication | Direct has a third of the random seeds and half of the takeover seeds. Both kinds get the same faults |
+| `SuspendedOwnerTest` writes a new key, where it replaced the trip | It gains both cluster versions, but no case overwrites an object |
+| `SenderThatCannotConfirmTheTimeBecomesUnready` runs only at version 1 | Version 2 sends no query before a write |
+| A simulated PUT of 2 MiB or more is a PUT to a new key, and a copy | A plain large PUT seldom races with other writes of its key |
+| The request fuzzer accepts `ErrorResponse` | For any request, not only those to STS |
+
+### As strict, or stricter
+
+| Change | Reason |
+| --- | --- |
+| `ControllerFixture` counts only calls between processes | The limits are on the network's traffic, and are unchanged. One run had 626 calls/s of the permitted 650 |
+| The `CpuThrottle` test expects a wait of 10 ms instead of 20 ms | Two steps now run at once. A third would fail the test, and it also checks the thread |
+| The write queue and throttle tests share a fixture | The assertions remain. The bound on waiting payloads is checked with 3,840 senders instead of three |
+| The other five replaced cases of `MembershipTest` | They follow the new policy with the same timeouts, and forbid any erasure |
+| `CopyVerifierTest` and `CodedCopyVerifierTest` are deleted | Their code is gone |
+| Three expected failures became tests: two of stale drives, one of a download | Stricter |
+| The takeover schedules cut the relay's links too, and use larger chunks | Otherwise they would not reach their states |
+| `FaultsWhileTheLogHoldsTheLastZoneStopDeletes` restarts its target first | It still asserts that the log holds the last zone |
+| `run_cluster` sets zones of 4 MiB; the coded fixture moved, and sets `min_conversion_age` | Both keep the earlier behaviour after a change of defaults |

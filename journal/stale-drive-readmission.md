@@ -55,3 +55,53 @@ All three need faults of all three drives of a segment.
 | `UndecidedDeleteTest` | The delete is kept | That, or the trip is readable or its zone unchanged |
 | Six cases of `MembershipTest` | When the controller permits an erasure | `StaleDrivePolicyTest`: when it readmits, and that it permits no erasure |
 | `CopyVerifierTest`, `CodedCopyVerifierTest`, `RequestedScrubTest` | | Deleted with their code |
+
+## Independent review
+
+By an independent tester (a model). **Verdict: keep it, with three fixes.** With at most two failed drives, no run lost or reordered an acknowledged write.
+
+### Bugs
+
+Each has a test in `drive_readmission_test.cc` that failed first. Random runs miss the first two, because they fail at most two drives at once.
+
+| Bug | Effect | Fix |
+| --- | --- | --- |
+| Old copies of all three replicas were readmitted if the owner kept running. It "knew the end of its log", but only in memory | The readmission made the originals stale. On real processes, a trip of four chunks was unreadable after the originals had returned. 0.3.0 answered 503, and then served all of it | Nothing is readmitted while a serving range has an unreadable segment. That was the condition `no_intact_copy_segments`, whose test had been deleted |
+| A readmitted drive no longer counted as absent, although repair had not begun | With etcd lost and the other two targets down, `rebuild --declare-lost` succeeded, and a trip had one chunk of four. An erased drive counts as a third missing domain | The superblock lists `kUnknownDriveId` until the repair has ended. 0.3.0 knows that entry |
+| After a failed etcd transaction, the second attempt found the generation that the first had stored, took the drive for current, and returned | The drive stayed stale until its target restarted, and writes got 503. That is within the failure model | The second attempt completes the readmission |
+
+### What held
+
+| Question | Evidence |
+| --- | --- |
+| Can a forgotten seal let a deposed owner commit? | No: an append needs the current boot id, and the drive has no replica of that boot. The scenarios below pause the owner for 8 s |
+| Can a short or missing replica make a recovery drop a record, or undo a delete? | Only an intact replica that has not restarted proves a record uncommitted. A zone that was finished in the image is complete |
+| Faults during the readmission | One or two old drives, five faults (the owner's crash or pause, a power loss, a second rollback to the same image, the originals' return) and three moments: 30 scenarios with 20 seeds each, under load, with the history and durability checkers |
+| Real processes | `tests/audit/test_stale_drives.py` rolls two of three drives back twice to the same images, and kills the busiest gateway at each readmission. The history passes, and the two drives alone then serve every object |
+| Does a nearly full image block the recovery? | My guess was that it would. In 72 runs with 7 to 22 free zones in the image and up to 500 later writes, 70 resumed writes within 6.1 s, because a recovery also resets dead zones. The other two had filled all three drives, and got 507 |
+
+### During the upgrade
+
+Three targets as real processes, one stale drive, one run each on a loaded machine:
+
+| Controller | Targets | Gateway | First write |
+| --- | --- | --- | --- |
+| 0.3.0 | 0.3.0 | 0.3.0 | After 3.3 s |
+| 0.4.0 | 0.4.0 | Either | After 3.4 s |
+| The other five combinations | | | None in 30 s. After 3.4 to 3.8 s once the controller and that target had 0.4.0 |
+
+So a mixed cluster is safe, but **less available than 0.3.0**. A 0.3.0 controller erases nothing early, because no scrub completes: a 0.4.0 gateway reports none, and a 0.4.0 target refuses method 114.
+A 0.3.0 target ignores the readmission. Reads continued in all eight runs, and the target then served the trip alone after a downgrade. The changelog has the remedy.
+Keeping the scrub for one release would avoid the wait, at the cost of most of the deleted code.
+
+By reading, a downgraded target reports a short replica as restarted but undamaged, and a 0.3.0 gateway does not spare dead zones. Both equal an undetected rollback, and matter only with a third fault.
+
+### Where 0.3.0 kept more
+
+By reading. Each case needs faults of all three drives of a segment, which the promises exclude.
+
+- The first item of [What is weaker](#what-is-weaker) destroys bytes that 0.3.0 kept, though it could not serve them. The second loses no acknowledged write, but leaves an error where 0.3.0 answered 404. The last two cost availability only.
+- A recovery that lacks zones resets dead ones without the reconciler's check for a last copy.
+- Three damaged summaries count as complete. If two come from readmitted drives, a recovery can drop the last records. 0.3.0 waited, although it had erased those drives.
+- Once a copy is readmitted, its original is stale. If the other two replicas are lost before the repair, the original keeps the data but does not serve. In 0.3.0 it served again.
+- A blocked recovery does not count unreadable segments, so it can still permit the readmission of three old copies of a segment that is not in its log.

@@ -123,6 +123,7 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
     const bool is_closing = range.has_report() && range.report.state() == pb::RANGE_STATE_CLOSING;
     summary.awaits_only_placement &=
         is_blocked || is_closing || (is_current && range.report.unreadable_segments() == 0);
+    // A readmission makes the original of an old copy stale, and that may be the last replica of an unreadable segment.
     summary.has_read_logs &= is_blocked || (is_current && range.report.unreadable_segments() == 0);
   }
   return summary;

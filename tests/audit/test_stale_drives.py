@@ -32,7 +32,7 @@ def count_readmissions(cluster, target):
 
 
 def test_promises_hold_while_two_drives_are_readmitted_twice(start_cluster, tmp_path, tmp_path_factory):
-    cluster = start_cluster(gateways=2, targets=3, drives=1, drive_size="512MiB", zone_size="1MiB")
+    cluster = start_cluster(gateways=2, targets=3, drives=1, drive_size="256MiB", zone_size="1MiB")
     cluster.configure_gateways("chunk_cache_size", 0)  # A cached chunk would hide the loss of its replicas.
     store = Store(cluster.endpoints, "audit", **cluster.credentials)
     assert Recorder(store, tmp_path).execute_request(Request("create_bucket", "")).status == 200

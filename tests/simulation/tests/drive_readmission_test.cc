@@ -144,12 +144,12 @@ TEST_P(InterruptedReadmissionTest, KeepsEveryAcknowledgedWrite) {
   run_task(read_all_objects(10s));
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Faults, InterruptedReadmissionTest,
-    testing::Combine(testing::Values(1, 2),
-                     testing::Values(Fault::kOwnerCrash, Fault::kOwnerPause, Fault::kPowerLoss, Fault::kSecondRollback,
-                                     Fault::kOriginalReturns),
-                     testing::Values("target.generation_stored", "target.generation_committed", "target.zone_opened")));
+INSTANTIATE_TEST_SUITE_P(Faults, InterruptedReadmissionTest,
+                         testing::Combine(testing::Values(1, 2),
+                                          testing::Values(Fault::kOwnerCrash, Fault::kOwnerPause, Fault::kPowerLoss,
+                                                          Fault::kSecondRollback, Fault::kOriginalReturns),
+                                          testing::Values("target.generation_stored", "target.generation_committed",
+                                                          "target.zone_opened")));
 
 }  // namespace
 }  // namespace zonestore::simulation
