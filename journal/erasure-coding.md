@@ -1,7 +1,6 @@
 # Erasure coding
 
-**State: unfinished, and unreachable.** Coded segments are written, read, collected and repaired, but `zonestore coding`
-still refuses every code. [What remains](#what-remains) is at the end.
+**State: built and [independently checked](independent-check-of-coding.md), but unreachable.** `zonestore coding` still refuses every code. [What remains](#what-remains) is at the end.
 
 ## Problem
 
@@ -147,4 +146,15 @@ remained. It is not diagnosed further.
 
 ## What remains
 
-[Placement](coded-placement.md), [operation](coding-operation.md), and [GC and space](coded-gc.md) have their own entries. The effect of coded repair on ingest is not yet measured on a quiet machine.
+[Placement](coded-placement.md), [operation](coding-operation.md), and [GC and space](coded-gc.md) have their own entries.
+
+`git apply journal/coding-switch.patch` enables the command, and adds the manual's page, the tests on real processes and ZNS, and the rig's scenarios.
+The tester advised applying it, because no run lost or misread a byte. It waits, because these conditions of acceptance do not hold yet:
+
+- With two targets destroyed under load, writes waited up to 17 s instead of 10, on 12 targets of 128 zones with 8+2. That was on an overloaded machine, and larger targets were not tried.
+- The effect of coded repair on ingest is not measured on a quiet machine.
+- With zones of 1 GiB, six conversions failed and restarted within four minutes, probably because of that machine's stalls. A conversion cannot resume.
+- Only 1 of 200 seeds detects the planted bug `decode_corrupt_input`, instead of one within 100.
+- The cost with coding off has not been timed.
+
+The patch also needs an entry in the changelog.
