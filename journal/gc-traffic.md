@@ -54,3 +54,18 @@ Why groups of 32 triple WA was not established. Their outputs may exceed the dri
 **Not built.** A cache that merges the three targets' reads would depend on their timing. Slack in the benchmark shape was not changed: [more concurrency and a wider band](gc-pacing.md) had failed there before.
 
 The random simulation's drives are too fast for this rule. With the threshold at 0, 190 seeds with faults, full clusters and upgrades passed. `RelayedCopyTest` covers the real one.
+
+## Against 0.3.0
+
+Three alternating runs of `bench/compare` on an idle virtual machine with 32 AMD EPYC cores. The new side is dfae3dbf, which has the release's other changes too, and a stale profile.
+
+| Row | Version | Appends/s | WA | µs per append |
+| --- | --- | --- | --- | --- |
+| `default-cluster` | 0.3.0 | 1,431; 2,258; 1,771 | 3.07; 3.58; 3.49 | 1,152; 1,018; 1,074 |
+| | New | 1,922; 1,502; 2,003 | 2.25; 2.26; 2.29 | 1,019; 1,080; 1,259 |
+| `wide-default-zones` | 0.3.0 | 10,147; 9,185; 10,737 | 6.99; 8.15; 8.56 | 1,494; 1,668; 1,450 |
+| | New | 13,681; 13,582; 13,142 | 2.86; 2.73; 2.70 | 1,073; 1,063; 1,100 |
+
+**Both goals are missed.** `wide-default-zones` reaches 1.34 times 0.3.0, not 2.2, and is limited by CPU. `default-cluster` shows no gain in its rate, where the goal was 2.5 times, although WA fell by a third.
+By calculation it now moves at most 1.5 GB/s, so on that disk something other than bytes limits it. Smaller zones need four times the headers, footers and resets, and a relayed copy adds a hop to the evacuation
+whose duration paces the writes. Neither was measured apart there. The next step is that row with `--cluster zone-size=2064KiB`, and with separate copies.
