@@ -157,4 +157,4 @@ The tester advised applying it, because no run lost or misread a byte. It waits,
 - Only 1 of 200 seeds detects the planted bug `decode_corrupt_input`, instead of one within 100.
 - The cost with coding off has not been timed.
 
-The patch also needs an entry in the changelog.
+The patch also needs an entry in the changelog. Its ZNS test fails, with 17 MiB coded instead of over 28, probably because it predates the conversion's delay of 30 s. Its other tests pass.
