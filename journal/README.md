@@ -68,6 +68,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [fault-test-review.md](fault-test-review.md) | Which changes made a fault test less strict |
 | | [independent-check-0.4.0.md](independent-check-0.4.0.md) | Histories, upgrades and late requests on real clusters, compared with 0.3.0 |
 | | [independent-check-of-failure-detection.md](independent-check-of-failure-detection.md) | Lossy, slow and partitioned nodes on real TCP, compared with 0.3.0 |
+| | [independent-check-of-the-data-path.md](independent-check-of-the-data-path.md) | Relays, copies, HAProxy, an upgrade and STS under faults |
 | | [independent-check-of-coding.md](independent-check-of-coding.md) | Coded data under faults on real processes, and new simulator seeds |
 | | [request-leads.md](request-leads.md), [storage-leads.md](storage-leads.md) | Suspected bugs, what was run, and why they hold |
 | | [independent-check.md](independent-check.md) | An audit of the promises on separate machines |
