@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <algorithm>
 #include <array>
@@ -256,9 +257,20 @@ std::shared_ptr<SSL_CTX> create_empty_context() {
   return context;
 }
 
+// OpenSSL parses a certificate's extensions on first use, which races between concurrent handshakes.
+void cache_trusted_extensions(SSL_CTX* context) {
+  const STACK_OF(X509_OBJECT)* objects = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
+  for (int index = 0; index < sk_X509_OBJECT_num(objects); ++index) {
+    if (X509* certificate = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, index)))
+      X509_get_extension_flags(certificate);
+  }
+  ERR_clear_error();  // A handshake that needs a malformed certificate reports it.
+}
+
 Result<std::shared_ptr<SSL_CTX>> create_openssl_context(const TlsOptions& options) {
   std::shared_ptr<SSL_CTX> context = create_empty_context();
   ZS_TRY(load_certificates(context.get(), options));
+  cache_trusted_extensions(context.get());
   return context;
 }
 
