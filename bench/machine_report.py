@@ -13,7 +13,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from support.cluster import JsonObject
-from support.process import BINARY
+from support.process import GENERATOR
 
 READS_PER_APPEND = 1.15
 MAX_WAIT_S = 10
@@ -89,7 +89,7 @@ class Run:
             print(f"    {role}: cpu_us_per_operation={cpu_us:.0f}; mean/max per second: {figures}")
 
     def print_phases(self) -> None:
-        command = [BINARY, "bench", "merge", "--json", *self.report_paths]
+        command = [GENERATOR, "bench", "merge", "--json", *self.report_paths]
         merged = json.loads(subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, check=False).stdout)
         print(f"generator_count={len(self.reports)} passed={merged['passed']}")
         for index, phase in enumerate(merged["phases"]):
@@ -102,7 +102,9 @@ class Run:
             print(f"    {figures} start_skew_s={max(starts) - min(starts):.1f} latency_ms={phase['latency_ms']}")
             if phase["retry_causes"] or phase["messages"]:
                 print(f"    retry_causes={phase['retry_causes']} messages={phase['messages'][:3]}")
-            if phase["name"] in ("warmup", "measure") and phase["rate"] > 0:
+            if phase["name"] in ("warmup", "measure") and phase["rate"] > 0 and max(starts) < min(ends):
+                # The sum of the generators' rates is too high if some ran while others did not.
+                print(f"    while all generators ran: {self.format_window(max(starts), min(ends))}")
                 self.print_usage(max(starts), min(ends), phase["rate"])
 
     def print_faults(self) -> None:

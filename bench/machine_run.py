@@ -26,7 +26,7 @@ from machine_barrier import Barrier
 from machines import Layout
 from support.process import BINARY
 
-PARTS = ("roofline", "owner", "random", "open-trips", "faults", "coded")
+PARTS = ("roofline", "owner", "random", "open-trips", "reads", "faults", "coded")
 FAULT_NAMES = (
     "kill-gateway",
     "pause-gateway",
@@ -62,8 +62,10 @@ class MachineRun:
         with self.run_new_cluster():
             if name == "open-trips":
                 self.run_open_trips()
+            elif name == "reads":
+                self.measure_reads()
             elif name == "faults":
-                self.run_faults(name, FAULT_NAMES, capacity_factor=1)
+                self.run_faults(name, self.options.faults, capacity_factor=1)
             elif name == "coded":
                 if self.is_leader:
                     command = [BINARY, "coding", self.options.coding, "--config", self.layout.config_path]
@@ -116,7 +118,12 @@ class MachineRun:
             ),
         )
 
-    def run_faults(self, name: str, fault_names: tuple[str, ...] | list[str], capacity_factor: int) -> None:
+    def measure_reads(self) -> None:
+        if self.is_client:
+            options = ["trip-read", *self.options.read_options.split(), f"--duration={self.options.duration}"]
+            machines.run_load(self.layout, "reads", [*options, "--attempt-timeout=5", "--routing=owner"])
+
+    def run_faults(self, name: str, fault_names: list[str], capacity_factor: int) -> None:
         log_path = Path(self.layout.output_directory, "client.log")
         log_size = log_path.stat().st_size if log_path.exists() else 0
         options = ["--routing=owner", "--warmup=0", "--max-connections=512", f"--duration={MAX_LOAD_DURATION_S}"]
@@ -162,6 +169,7 @@ def rehearse_run(options: argparse.Namespace, run_options: list[str]) -> None:
     shared_options += ["--duration=5", "--roofline=1", "--pause=8", "--repair=30", "--trip-rate=200", "--vehicles=500"]
     # A higher fill would leave no room for the data of the destroyed targets.
     shared_options.append("--load-options=--threads=1 --connections=16 --fill=0.6")
+    shared_options.append("--read-options=--threads=1 --connections=4 --trips=4 --trip-size=8MiB")
     environment = os.environ | {f"ZONESTORE_{key.upper()}": secrets.token_hex(16) for key in machines.SECRET_KEYS}
     directory = options.directory.resolve()
     with contextlib.ExitStack() as stack:
@@ -186,6 +194,8 @@ def main() -> None:
     machines.add_layout_arguments(run)
     run.add_argument("--parts", nargs="+", choices=PARTS, default=PARTS, help="each has a new cluster")
     run.add_argument("--load-options", default="--threads=2 --connections=128", help="of each main job's generator")
+    run.add_argument("--read-options", default="--threads=2 --connections=32 --trips=16 --trip-size=64MiB")
+    run.add_argument("--faults", nargs="+", choices=machines.FAULTS, default=FAULT_NAMES, help="of the part faults")
     run.add_argument("--peak-rate", type=float, default=0, help="in place of the result of the part owner")
     run.add_argument("--duration", type=int, default=60, help="seconds per measurement")
     run.add_argument("--roofline", type=int, default=8, help="seconds per measurement of bare TCP")

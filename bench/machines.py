@@ -24,7 +24,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from support.cluster import JsonObject
-from support.process import BINARY, REPOSITORY_ROOT, supports_thread_ports
+from support.process import BINARY, GENERATOR, REPOSITORY_ROOT, supports_thread_ports
 
 SECRET_KEYS = ("cluster_secret", "access_key_id", "secret_access_key")
 PORTS = {"gateway": (7100, 7011), "target": (7002, 7012), "controller": (7003, 7013)}
@@ -256,7 +256,7 @@ def inject_faults(layout: Layout, arguments: argparse.Namespace) -> None:
 
 
 def run_load(layout: Layout, name: str, options: list[str]) -> None:
-    command = [str(BINARY), "bench", *options, f"--endpoints={format_urls(layout.gateway_hosts, 9000)}"]
+    command = [str(GENERATOR), "bench", *options, f"--endpoints={format_urls(layout.gateway_hosts, 9000)}"]
     command += [
         f"--client-index={layout.client_hosts.index(layout.host)}",
         f"--client-count={len(layout.client_hosts)}",
@@ -277,7 +277,8 @@ def run_main_job(layout: Layout, arguments: argparse.Namespace, capacity_factor:
     run_load(layout, arguments.name, ["fleet", *options, *arguments.options])
     with Path(layout.output_directory, f"{arguments.name}.check").open("w") as output:
         # The report has the waits, by fault, and counts a request without a response as an error.
-        subprocess.run([BINARY, "bench", "check", "--json", "--max-wait=0", history_path], stdout=output, check=True)
+        command = [str(GENERATOR), "bench", "check", "--json", "--max-wait=0", str(history_path)]
+        subprocess.run(command, stdout=output, check=True)
 
 
 def run_open_trips(layout: Layout, arguments: argparse.Namespace) -> None:
@@ -298,7 +299,7 @@ def list_roofline_peers(layout: Layout, mode: str) -> list[str]:
 
 
 def run_roofline(layout: Layout, arguments: argparse.Namespace) -> None:
-    program = str(BINARY.with_name("roofline"))
+    program = str(GENERATOR.with_name("roofline"))
     os.environ.update(ROOFLINE_LISTEN_HOST=layout.listen_host, ROOFLINE_CONGESTION_CONTROL="cubic")
     servers: dict[str, list[str]] = {"sink": [], "read-sink": []} if layout.host in layout.target_hosts else {}
     if layout.host in layout.gateway_hosts:

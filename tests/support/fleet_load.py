@@ -2,16 +2,14 @@
 
 import contextlib
 import json
-import os
 import re
 import signal
 import subprocess
 from collections.abc import Iterator
 
 from support.cluster import Cluster, JsonObject
-from support.process import BINARY, run_command, wait_until
+from support.process import GENERATOR, run_command, wait_until
 
-GENERATOR = os.environ.get("ZONESTORE_GENERATOR", str(BINARY))
 PROGRESS_LINE = re.compile(r"^measure .* (\d+) append/s .* retries (\d+) ", re.MULTILINE)
 PROGRESS_INTERVAL_S = 0.25
 
@@ -22,7 +20,7 @@ class FleetLoad:
         self.history_path = cluster.directory / "history.log"
         self.report_path = cluster.directory / "report.json"
         self.report: JsonObject = {}
-        command = [GENERATOR, "bench", "fleet", f"--dir={cluster.directory}", "--duration=86400", *arguments]
+        command = [str(GENERATOR), "bench", "fleet", f"--dir={cluster.directory}", "--duration=86400", *arguments]
         command += [f"--history={self.history_path}", f"--output={self.report_path}", "--request-timeout=120"]
         with self.log_path.open("w") as log:
             self.process = subprocess.Popen(

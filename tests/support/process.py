@@ -9,6 +9,7 @@ from pathlib import Path
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("ZONESTORE_BINARY", REPOSITORY_ROOT / "build/release/bin/zonestore")).resolve()
+GENERATOR = Path(os.environ.get("ZONESTORE_GENERATOR", BINARY))
 
 
 def run_command(*arguments: object, environment: Mapping[str, str] | None = None, timeout_s: float = 300) -> str:
