@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
+#include "protocol/bucket_policy.h"
 #include "protocol/keys.h"
 
 namespace zonestore {
@@ -139,7 +140,7 @@ Task<> BucketManager::refresh_buckets(Duration interval) {
       const std::pair version(bucket->bucket_id(), bucket->settings_version());
       if (!previous_versions.contains(version)) {
         if (!co_await record_bucket(bucket)) continue;
-        if (bucket->settings().has_keep_deleted_ms() && !co_await fence_expirations(bucket)) continue;
+        if (make_bucket_policy(*bucket) && !co_await fence_expirations(bucket)) continue;
       }
       recorded_versions.insert(version);
     }
@@ -207,7 +208,8 @@ Task<Result<void>> BucketManager::record_bucket(BucketCatalog::BucketPointer buc
 Task<Result<void>> BucketManager::fence_expirations(BucketCatalog::BucketPointer bucket) {
   pb::RangeRequest request;
   request.set_fence_expirations(bucket->settings_version());
-  if (bucket->settings().has_keep_deleted_ms()) request.set_keep_deleted_ms(bucket->settings().keep_deleted_ms());
+  if (std::optional<pb::BucketPolicy> policy = make_bucket_policy(*bucket))
+    *request.mutable_bucket_policy() = *std::move(policy);
   Semaphore slots(kMaxConcurrentRangeRequests);
   Result<void> result;
   TaskScope scope;

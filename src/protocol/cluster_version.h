@@ -27,6 +27,7 @@ enum class Feature : uint8_t {
   kTargetTimes,
   kRelayedAppends,
   kSessions,
+  kEvents,
 };
 
 constexpr uint32_t get_required_version(Feature feature) {
@@ -43,6 +44,7 @@ constexpr uint32_t get_required_version(Feature feature) {
     case Feature::kTargetTimes:
     case Feature::kRelayedAppends:
     case Feature::kSessions:
+    case Feature::kEvents:
       return 2;
   }
 }

@@ -5,6 +5,9 @@
 
 namespace zonestore {
 
+// The cause of a write. It only selects the name of an event.
+enum class WriteSource : uint8_t { kClientBody, kForm, kCopy, kIdleTimeout };
+
 // What the gateway that holds a client knows about when that client sent a mutation. See range/late_request_rule.h.
 // Durations end when the gateway sends the request to the owner. The struct is sent as it is in memory.
 struct RequestOrigin {
@@ -25,7 +28,8 @@ struct RequestOrigin {
   // The owner may refuse a write that has queued for get_queue_delay_limit(). Otherwise the gateway holds it, because
   // it has few requests, the write has waited for a failover, or its body is partly staged.
   bool may_be_shed = false;
-  std::array<char, 4> reserved{};
+  WriteSource write_source = WriteSource::kClientBody;
+  std::array<char, 3> reserved{};
 };
 
 }  // namespace zonestore

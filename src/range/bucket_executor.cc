@@ -100,15 +100,12 @@ Task<Result<pb::RangeResponse>> BucketExecutor::fence_expirations(const pb::Rang
   uint64_t& min_version = min_settings_versions_[get_bucket_id(request.key())];
   min_version = std::max(min_version, request.fence_expirations());
   const uint64_t bucket_id = get_bucket_id(request.key());
-  if (request.has_keep_deleted_ms() &&
+  if (request.has_bucket_policy() &&
       request.fence_expirations() > state_.get_bucket_policy(bucket_id).settings_version()) {
     if (!is_feature_enabled(root_store_.get_cluster_version(), Feature::kKeptObjects))
       co_return make_error(ErrorCode::kUnavailable, "the range has not yet learned of the upgrade's finalization");
     std::vector<LogWrite> writes(1);
-    pb::BucketPolicy& policy = *writes.front().record.get_or_create_message().mutable_bucket_policy();
-    policy.set_bucket_id(bucket_id);
-    policy.set_settings_version(request.fence_expirations());
-    policy.set_keep_deleted_ms(request.keep_deleted_ms());
+    *writes.front().record.get_or_create_message().mutable_bucket_policy() = request.bucket_policy();
     ZS_CO_TRY(co_await log_.commit_records(std::move(writes)));
   }
   if (!co_await log_.wait_for_commit(log_.get_next_lsn() - 1))
