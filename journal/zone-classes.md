@@ -8,7 +8,7 @@ against user data was one zone, and an append learned of it after its record had
 stalled for good. 48 zones per target stalled at 70% fill.
 
 [zone-exhaustion.md](zone-exhaustion.md) had rejected reservations, because zones were lost to finished steps and not to races. Both are
-needed: a refusal tells a step exactly when it must return what it takes. [maintenance.md](../docs/maintenance.md#zone-classes) has the result.
+needed: a refusal tells a step exactly when it must return what it takes. [space-management.md](space-management.md#zone-classes) has the result.
 
 ## Differences from the first design
 

@@ -2,7 +2,7 @@
 
 **Found by** a review of the code (by a model), and then shown by a scenario.
 
-**Symptom.** One of three targets was at its [overflow floor](../../docs/maintenance.md#zone-classes), and the owner of an index that loads in 18 s crashed. A DELETE waited 40 s.
+**Symptom.** One of three targets was at its [overflow floor](../space-management.md#zone-classes), and the owner of an index that loads in 18 s crashed. A DELETE waited 40 s.
 A cluster that writes alone had filled stayed above that floor, and its deletes waited at most 4.1 s during a load of 31 s.
 
 **Cause.** The log borrows a zone only after a checkpoint has returned its segments without live chunks, and that checkpoint needs the whole index.

@@ -6,7 +6,7 @@
 In a reduced scenario they still failed after 10 minutes. Reads continue, and writes resume when the second target returns.
 
 **Cause.** A target notices a defective empty zone only at its start, or when it tries to open it. It reuses reset zones first, so the others can count as free for long.
-It therefore granted data reservations down to its last usable zone, below every [floor](../../docs/maintenance.md#zone-classes), and GC saw no pressure.
+It therefore granted data reservations down to its last usable zone, below every [floor](../space-management.md#zone-classes), and GC saw no pressure.
 Its zones held garbage, but their release needs a checkpoint. That needs a new segment if the crashed target held the open one, and every segment now needs the exhausted target.
 This is the state of [offline-zones-stop-deletes.md](offline-zones-stop-deletes.md), reached without a full cluster. It takes more undetected zones than the target's reserve.
 

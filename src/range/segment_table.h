@@ -12,7 +12,7 @@
 
 namespace zonestore {
 
-// What the root and the checkpoint need of a segment. docs/maintenance.md has the diagram.
+// What the root and the checkpoint need of a segment. journal/space-management.md has the diagram.
 enum class SegmentState : uint8_t {
   kClosed,  // Nothing. Only the index in memory, or work in progress, may refer to it.
 

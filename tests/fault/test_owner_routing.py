@@ -1,4 +1,4 @@
-"""Appends reach their owner's thread through the HAProxy of docs/deployment.md and from the example uploader."""
+"""Appends reach their owner's thread through the HAProxy of docs/load-balancer.md and from the example uploader."""
 
 import contextlib
 import random

@@ -1,4 +1,4 @@
-"""With the proxy configurations of docs/deployment.md, no mutation executes late or twice, and no request stalls."""
+"""With the proxy configurations of docs/load-balancer.md, no mutation executes late or twice, and no request stalls."""
 
 import contextlib
 import hashlib

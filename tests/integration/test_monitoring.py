@@ -91,7 +91,7 @@ def test_each_alert_fires_on_its_fault_only():
 
 def test_alerts_and_documentation_name_existing_metrics():
     source = "".join(path.read_text() for path in REPOSITORY_ROOT.glob("src/**/*.cc"))
-    text = RULES_PATH.read_text() + (REPOSITORY_ROOT / "docs/runbook.md").read_text()
+    text = RULES_PATH.read_text() + (REPOSITORY_ROOT / "docs/monitoring.md").read_text()
     names = {name.removesuffix("_bucket") for name in re.findall(r"zonestore_\w+", text)}
     assert names
     assert [name for name in names if not re.search(rf"{name}\b", source)] == []

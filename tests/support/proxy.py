@@ -1,4 +1,4 @@
-"""Runs nginx or HAProxy in front of gateways, with the configurations in docs/deployment.md."""
+"""Runs nginx or HAProxy in front of gateways, with the configurations in docs/load-balancer.md."""
 
 import contextlib
 import os
@@ -31,7 +31,7 @@ def read_documented_blocks(language: str, gateways: Gateways, ca_file: Path | No
             for thread_address in (thread_addresses if EXAMPLE_THREAD_ADDRESS in match[0] else [""])
         )
 
-    text = (REPOSITORY_ROOT / "docs/deployment.md").read_text()
+    text = (REPOSITORY_ROOT / "docs/load-balancer.md").read_text()
     if ca_file:
         text = text.replace("/etc/zonestore/ca.crt", str(ca_file))
     else:

@@ -1,5 +1,6 @@
 # Space, garbage collection and repair
 
+This is a dense summary of the rules in 0.4.0. [docs/architecture.md](../docs/architecture.md) introduces the terms.
 Each range manages its own segments. [maintenance_config.h](../src/maintenance/maintenance_config.h) has the settings.
 
 ## Zone classes
@@ -95,7 +96,7 @@ releases it. It polls the other ranges, whose answer "no references" is permanen
 ## Placement
 
 Ranges write to a bounded set of target triples, each in three failure domains. That makes GC's copies local. More triples speed up
-repair, but raise the [risk](promises.md#failure-model) from three simultaneous losses. A target's share follows its capacity and favours emptier targets. Replicas are moved
+repair, but raise the [risk](../docs/promises.md#failure-model) from three simultaneous losses. A target's share follows its capacity and favours emptier targets. Replicas are moved
 only if turnover does not even out the fill, or at once above 90% and while writes wait for zones.
 
 A segment holds only as much as its smallest zone. If zone sizes differ, the cluster uses the size at which the most data fits: a target with smaller zones
@@ -131,7 +132,7 @@ ranges has committed the expirations in progress, and refuses those of earlier v
 
 ## Kept objects
 
-A [kept](deleted-objects.md) version is an entry among the index's uploads, so GC, repair, splits and a rebuild treat its chunks as live without knowing of it. A restore makes it the key's object again, with the same version.
+A [kept](../docs/deleted-objects.md) version is an entry among the index's uploads, so GC, repair, splits and a rebuild treat its chunks as live without knowing of it. A restore makes it the key's object again, with the same version.
 A bucket's `--keep-deleted` is logged in each of its ranges before the command succeeds. The lifecycle scan drops expired entries.
 
 For the default budget, each range reports its kept trips as up to 16 pairs of a deletion time and a size. The controller answers with the time up to which they exceed 1% of the capacity, and each range evicts those.
