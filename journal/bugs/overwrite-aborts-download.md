@@ -59,3 +59,5 @@ The gateway closes a GET of a replaced or deleted version in these cases:
 **Tests.** `test_get_continues_after_an_overwrite`, `test_zones_of_a_deleted_object_are_reset_only_after_its_get`,
 `test_get_of_a_deleted_object_continues_after_a_failover` `test_get_of_a_deleted_object_continues_although_writes_need_its_zones`,
 `test_stalled_get_of_a_deleted_object_does_not_deny_its_zones_to_writes` and `ReadLeasesTest`. Expected to fail: `test_resumed_download_has_one_version`.
+
+The third fix first [raised write amplification](../leases-and-gc.md), and now applies only to a GET that has lasted 200 ms.

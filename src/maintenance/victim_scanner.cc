@@ -14,6 +14,8 @@ constexpr Duration kMinEvictionInterval = 100ms;
 constexpr double kMaxCheckpointUtilization = 0.5;
 // With small zones, the conversions of a whole tail would need more than the free zones, and then free many at once.
 constexpr double kMaxTailConversionCount = 2;
+// From this pressure on, readers of deleted versions yield zones.
+constexpr double kLeasePressure = kOverloadPressure / 2;
 
 // The garbage of segments whose live records can share an output.
 struct Garbage {
@@ -84,7 +86,7 @@ Task<Candidates> VictimScanner::find_candidates() {
 // oldest are first, because a reader has probably passed those. Segments that also hold live data are last.
 void VictimScanner::release_leased_segments(ScanResult& scan) {
   const Headroom& headroom = context_.space.get_headroom();
-  double missing_bytes = (headroom.get_pressure() - (kOverloadPressure / 2)) * std::max(1.0, headroom.collect_bytes);
+  double missing_bytes = (headroom.get_pressure() - kLeasePressure) * std::max(1.0, headroom.collect_bytes);
   std::ranges::sort(scan.leased_segments);
   for (const auto& [data_time_ms, segment_id] : scan.leased_segments) {
     if (missing_bytes < 0) return;
@@ -115,8 +117,12 @@ void VictimScanner::evaluate_segment(const pb::Segment& segment, ScanResult& sca
     return;
   }
   if (utilization == 0 && is_dead(segment)) {
+    // Under pressure, a lease needs a reader that is known to be running.
+    const bool has_own_lease = context_.space.get_headroom().get_pressure() < kLeasePressure
+                                   ? context_.range.has_read_lease(segment_id)
+                                   : context_.range.has_reader_of_ended_version(segment_id);
     const bool is_leased = segment.kind() != pb::SEGMENT_KIND_CHECKPOINT && segment.record_limit() > 0 &&
-                           (peers->has_read_lease || context_.range.has_read_lease(segment_id));
+                           (peers->has_read_lease || has_own_lease);
     if (is_leased) {
       scan.leased_segments.emplace_back(segment.data_time_ms(), segment_id);
     } else {

@@ -30,6 +30,7 @@ void ReadLeases::record_read(const pb::ReadOperation& read, const pb::RangeRespo
     ++lease_counts_[segment_id];
     if (lease.has_ended_version) ++ended_lease_counts_[segment_id];
   };
+  lease.is_renewed |= !read.leased_segment_ids().empty() || !response.has_object();
   if (!response.has_object()) end_version(version);  // It may have ended at an earlier owner.
   for (const SegmentId segment_id : read.leased_segment_ids()) add_segment(segment_id);
   for (const pb::Segment& segment : response.chunks().segments()) add_segment(segment.segment_id());
@@ -37,7 +38,8 @@ void ReadLeases::record_read(const pb::ReadOperation& read, const pb::RangeRespo
 
 void ReadLeases::end_version(uint64_t version) {
   const auto entry = leases_by_version_.find(version);
-  if (entry == leases_by_version_.end() || std::exchange(entry->second->has_ended_version, true)) return;
+  if (entry == leases_by_version_.end() || !entry->second->is_renewed) return;
+  if (std::exchange(entry->second->has_ended_version, true)) return;
   for (const SegmentId segment_id : entry->second->segment_ids) ++ended_lease_counts_[segment_id];
 }
 

@@ -12,6 +12,8 @@ namespace zonestore {
 
 // A reader fetches up to this much at once, before it returns the first byte.
 inline constexpr uint64_t kSingleBatchBytes = uint64_t{256} << 10;
+// Most reads end before this, and do not tell the owner. So only a renewal shows that a lease has a running reader.
+inline constexpr Duration kFirstReadLeaseRenewalDelay = 200ms;
 inline constexpr Duration kReadLeaseRenewalInterval = 2s;
 inline constexpr Duration kReadLeaseDuration = 10s;
 
@@ -27,7 +29,8 @@ class ReadLeases {
   void record_read(const pb::ReadOperation& read, const pb::RangeResponse& response, TimePoint now);
   // A new owner counts every segment as leased until the previous owner's readers have had time to renew.
   void start_grace_period(TimePoint now) { grace_end_time_ = now + kReadLeaseDuration; }
-  // The version has been deleted or replaced, so its readers cannot follow the moves of GC.
+  // The version has been deleted or replaced, so its readers cannot follow the moves of GC. Has no effect on a lease
+  // that no reader has renewed.
   void end_version(uint64_t version);
   bool is_leased(SegmentId segment_id, TimePoint now);
   bool has_reader_of_ended_version(SegmentId segment_id, TimePoint now);
@@ -36,6 +39,7 @@ class ReadLeases {
   struct Lease {
     uint64_t version = 0;
     TimePoint expiry_time;
+    bool is_renewed = false;
     bool has_ended_version = false;
     std::set<SegmentId> segment_ids;
   };

@@ -50,6 +50,22 @@ TEST(ReadLeasesTest, VersionHasEndedOnceItsRenewalFails) {
   EXPECT_FALSE(leases.has_reader_of_ended_version(kSegmentId, kStartTime + kReadLeaseDuration));
 }
 
+TEST(ReadLeasesTest, OnlyARenewedLeaseHasAReaderOfItsEndedVersion) {
+  ReadLeases leases;
+  record_first_page(leases, 1, kSingleBatchBytes + 1);
+  leases.end_version(1);
+  EXPECT_FALSE(leases.has_reader_of_ended_version(kSegmentId, kStartTime));
+
+  pb::ReadOperation renewal;
+  renewal.set_version(2);
+  renewal.add_leased_segment_ids(kSegmentId);
+  pb::RangeResponse response;
+  response.mutable_object()->set_version(2);
+  leases.record_read(renewal, response, kStartTime);
+  leases.end_version(2);
+  EXPECT_TRUE(leases.has_reader_of_ended_version(kSegmentId, kStartTime));
+}
+
 TEST(ReadLeasesTest, NewOwnerLearnsLeasesDuringItsGracePeriod) {
   ReadLeases leases;
   leases.start_grace_period(kStartTime);
