@@ -59,6 +59,7 @@ enum class ErrorCode : uint8_t {
   kBadDigest,
   kIncompleteBody,
   kTooLarge,
+  kQuotaExceeded,
 };
 
 struct Error {

@@ -14,6 +14,7 @@
 #include "cli/local/launcher.h"
 #include "cli/node_commands.h"
 #include "cli/node_process.h"
+#include "cli/quota_commands.h"
 #include "cli/rebuild_command.h"
 #include "cli/settings_check.h"
 #include "controller/cluster_creation.h"
@@ -334,6 +335,38 @@ void add_bucket_command(CLI::App& app) {
       ->required();
 }
 
+void add_quota_commands(CLI::App& app) {
+  CLI::App& quota = *app.add_subcommand("quota", "Limit the bytes under key prefixes")->require_subcommand();
+  CLI::App* set = add_admin_command(quota, "set", "Create or change the quota of a prefix",
+                                    [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
+                                      return set_quota(environment, get_text(command, "bucket"),
+                                                       get_text(command, "--prefix"), get_text(command, "--max-bytes"));
+                                    });
+  CLI::App* remove =
+      add_admin_command(quota, "remove", "Remove the quota of a prefix",
+                        [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
+                          return remove_quota(environment, get_text(command, "bucket"), get_text(command, "--prefix"));
+                        });
+  CLI::App* list =
+      add_admin_command(quota, "list", "List the quotas, and how much of each is used",
+                        [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
+                          return print_quotas(environment, get_text(command, "bucket"), prints_json(command));
+                        });
+  CLI::App* usage =
+      add_admin_command(app, "usage", "Show the bytes and objects of a bucket, or of a prefix with a quota",
+                        [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
+                          return print_usage(environment, get_text(command, "bucket"), get_text(command, "--prefix"),
+                                             prints_json(command));
+                        });
+  for (CLI::App* command : {set, remove, usage}) command->add_option("bucket")->required();
+  for (CLI::App* command : {set, remove})
+    command->add_option("--prefix", "Such as customer-1/. With --prefix '', the whole bucket")->required();
+  set->add_option("--max-bytes", "Such as 500GB or 2TiB")->type_name("SIZE")->required();
+  list->add_option("bucket", "Default: all buckets");
+  usage->add_option("--prefix", "A prefix of `quota list`");
+  for (CLI::App* command : {list, usage}) command->add_flag("--json")->description("Print JSON");
+}
+
 void add_cluster_up_options(CLI::App& up, ClusterShape& shape) {
   const CLI::Validator size_value(
       [](std::string& text) {
@@ -438,6 +471,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_credential_commands(app);
   add_bucket_command(app);
   add_deleted_commands(app);
+  add_quota_commands(app);
   add_node_command(app, "gateway", run_gateway);
   add_node_command(app, "target", run_target);
   add_node_command(app, "controller", run_controller);

@@ -6,10 +6,9 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
+#include "cli/bucket_command.h"
 #include "cli/duration.h"
 #include "cli/gateway_call.h"
-#include "cluster/cluster_record.h"
-#include "protocol/cluster_version.h"
 #include "protocol/kept_object_methods.h"
 #include "s3/s3_request.h"
 #include "s3/timestamp.h"
@@ -20,15 +19,6 @@ namespace {
 using Json = nlohmann::ordered_json;
 using KeptObjects = google::protobuf::RepeatedPtrField<pb::KeptObjectSummary>;
 
-// A client chooses its keys, so they must not reach a terminal as control sequences or as further lines.
-std::string quote_text(const std::string& text) {
-  const std::string quoted = Json(text).dump(-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
-  const bool has_c1_control = std::ranges::adjacent_find(quoted, [](uint8_t first, uint8_t second) {
-                                return first == 0xc2 && second < 0xa0;
-                              }) != quoted.end();
-  return has_c1_control ? Json::parse(quoted).dump(-1, ' ', /*ensure_ascii=*/true) : quoted;
-}
-
 std::string format_time(int64_t unix_time_ms) {
   std::string text;
   append_iso_time(text, unix_time_ms);
@@ -37,18 +27,11 @@ std::string format_time(int64_t unix_time_ms) {
 
 std::string format_id(const pb::KeptObjectSummary& object) { return fmt::format("{:016x}", object.version()); }
 
-Task<Result<void>> check_bucket_command(NodeEnvironment environment, const std::string& bucket) {
-  if (!is_valid_bucket_name(bucket))
-    co_return make_error(ErrorCode::kInvalidArgument, "bucket={} is not a valid bucket name", quote_text(bucket));
-  ZS_CO_ASSIGN(const ClusterVersion version, co_await read_cluster_version(environment.coordinator));
-  co_return check_feature_enabled(version, Feature::kKeptObjects);
-}
-
 // Awaits `visit` for each page of the selection that is not empty.
 Task<Result<void>> visit_pages(NodeEnvironment environment, const KeptSelection& selection,
                                absl::FunctionRef<Task<Result<void>>(const KeptObjects&)> visit) {
   if (selection.is_single_key || !selection.prefix.empty()) ZS_CO_TRY(validate_object_key(selection.prefix));
-  ZS_CO_TRY(co_await check_bucket_command(environment, selection.bucket));
+  ZS_CO_TRY(co_await check_bucket_command(environment, selection.bucket, Feature::kKeptObjects));
   pb::ListKeptObjectsRequest request;
   request.set_bucket(selection.bucket);
   request.set_prefix(selection.prefix);
@@ -143,7 +126,7 @@ Task<Result<void>> set_keep_deleted(NodeEnvironment environment, std::string buc
     co_return make_error(ErrorCode::kInvalidArgument, "--keep-deleted {}: {}", quote_text(duration),
                          parsed.error().message);
   }
-  ZS_CO_TRY(co_await check_bucket_command(environment, bucket));
+  ZS_CO_TRY(co_await check_bucket_command(environment, bucket, Feature::kKeptObjects));
   pb::SetBucketRequest request;
   request.set_bucket(bucket);
   request.set_keep_deleted_ms(*parsed / 1ms);

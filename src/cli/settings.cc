@@ -249,17 +249,17 @@ Result<uint64_t> parse_size(std::string_view text) {
   const size_t unit_start = text.find_last_of("0123456789") + 1;
   const std::string unit = absl::AsciiStrToUpper(absl::StripAsciiWhitespace(std::string(text.substr(unit_start))));
   double factor = unit.empty() || unit == "B" ? 1 : 0;
-  constexpr std::string_view kPrefixes = "KMGT";
+  constexpr std::string_view kPrefixes = "KMGTP";
   if (const size_t index = kPrefixes.find(unit[0]); index != std::string_view::npos) {
     if (unit.substr(1) == "B") factor = std::pow(1000, index + 1);
     if (unit.substr(1) == "IB" || unit.size() == 1) factor = std::pow(1024, index + 1);
   }
   double number = 0;
   if (factor == 0 || !absl::SimpleAtod(std::string(text.substr(0, unit_start)), &number) || number < 0 ||
-      number * factor > 0x1p53) {
+      !(number * factor <= 0x1p60) || (factor == 1 && number != std::floor(number))) {
     return make_error(ErrorCode::kInvalidArgument, "expected a size such as 4096, 64MiB or 1GiB");
   }
-  return static_cast<uint64_t>(number * factor);
+  return static_cast<uint64_t>(std::llround(number * factor));
 }
 
 }  // namespace zonestore

@@ -4,10 +4,12 @@
 #include "gateway/change_notifier.h"
 #include "gateway/gateway_service.h"
 #include "gateway/kept_object_service.h"
+#include "gateway/quota_service.h"
 #include "gateway/range_host.h"
 #include "gateway/utilization_meter.h"
 #include "maintenance/maintenance_services.h"
 #include "protocol/range_methods.h"
+#include "quota/quota_enforcer.h"
 
 namespace zonestore {
 
@@ -34,6 +36,7 @@ struct GatewayNode::Components {
   Incarnation incarnation{runtime, membership};
   MutationFence fence{environment, membership, incarnation};
   ChangeNotifier change_notifier{environment};
+  QuotaEnforcer quota_enforcer{environment, membership};
   const RangeConfig range_config = make_range_config();
   RangeHost host{segments, environment.coordinator, membership, maintenance, fence, range_config};
 
@@ -42,6 +45,7 @@ struct GatewayNode::Components {
   BucketManager buckets{environment, membership, catalog, ranges, incarnation, targets};
   SystemRecords system_records{environment, membership, ranges, targets};
   KeptObjectService kept_objects{runtime, membership, catalog, buckets, ranges};
+  QuotaService quotas{environment, membership, catalog, system_records};
   ChunkCache chunk_cache{config.chunk_cache_bytes};
   Semaphore read_ahead_bytes{config.read_ahead_bytes};
   Semaphore saved_page_bytes{kSavedPageBudgetBytes};
@@ -59,6 +63,7 @@ struct GatewayNode::Components {
   RangeConfig make_range_config() {
     RangeConfig result = config.range;
     result.on_object_changed = [this](std::string_view key) { change_notifier.record_change(key); };
+    result.serve_quotas = [this](Range& range) { return quota_enforcer.serve_range(range); };
     return result;
   }
 
@@ -84,6 +89,8 @@ struct GatewayNode::Components {
     host.register_handlers(dispatcher);
     fence.register_handlers(dispatcher);
     kept_objects.register_handlers(dispatcher);
+    quota_enforcer.register_handlers(dispatcher);
+    quotas.register_handlers(dispatcher);
     change_notifier.register_handlers(dispatcher);
     followers.register_handlers(dispatcher);
     dispatcher.register_handler(kLocateObject, [this](const pb::LocateObjectRequest& request) {
@@ -117,6 +124,8 @@ ObjectService& GatewayNode::get_object_service() { return parts_->service; }
 SystemRecords& GatewayNode::get_system_records() { return parts_->system_records; }
 
 KeptObjectService& GatewayNode::get_kept_objects() { return parts_->kept_objects; }
+
+QuotaService& GatewayNode::get_quotas() { return parts_->quotas; }
 
 RpcDispatcher& GatewayNode::get_dispatcher() { return parts_->dispatcher; }
 

@@ -15,6 +15,7 @@
 namespace zonestore {
 
 class KeptObjectService;
+class QuotaService;
 class ThreadGroup;
 
 struct GatewayConfig {
@@ -47,6 +48,7 @@ class GatewayNode {
   ObjectService& get_object_service();
   SystemRecords& get_system_records();
   KeptObjectService& get_kept_objects();
+  QuotaService& get_quotas();
   // For the RPC methods that the process serves in addition.
   RpcDispatcher& get_dispatcher();
   // See Incarnation::StallCallback.

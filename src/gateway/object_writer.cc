@@ -61,6 +61,7 @@ Task<Result<WriteResponse>> ObjectWriter::start_large_body(TaskScope& refresh_sc
 
   WriteRequest request = write_;
   request.step = WriteStep::kBeginBody;
+  request.body_offset = body_.get_size();
   const Result<WriteResponse> begun = co_await client_.send_request(key_, request);
   if (!begun) co_return make_staging_error(begun.error());
   if (begun->is_possible_retry) co_return begun;

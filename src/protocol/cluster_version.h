@@ -27,6 +27,7 @@ enum class Feature : uint8_t {
   kTargetTimes,
   kRelayedAppends,
   kSessions,
+  kQuotas,
   kEvents,
 };
 
@@ -44,6 +45,7 @@ constexpr uint32_t get_required_version(Feature feature) {
     case Feature::kTargetTimes:
     case Feature::kRelayedAppends:
     case Feature::kSessions:
+    case Feature::kQuotas:
     case Feature::kEvents:
       return 2;
   }

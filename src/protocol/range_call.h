@@ -38,7 +38,8 @@ struct WriteFields {
   uint64_t multipart_id = 0;
   uint64_t invocation_hash = 0;  // Of an append: identifies its SDK call, or 0. Only cluster version 1 uses it.
   StreamId upload;
-  uint64_t body_offset = 0;  // Of the payload. The bytes before it are staged in `upload`.
+  // Of the payload. The bytes before it are staged in `upload`. With kBeginBody, it is the size of the whole body.
+  uint64_t body_offset = 0;
   union {
     uint32_t part_number = 0;
     uint32_t transfer_ms;  // Unless the write is a part: how long the gateway took to receive its body.

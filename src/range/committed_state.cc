@@ -20,6 +20,7 @@ void CommittedState::apply_effects(const LogRecord& record, const pb::LogRecord*
   for (const SegmentId segment_id : message->released_segments()) table_.remove_segment(segment_id);
   if (message->has_closed_bucket()) close_bucket(message->closed_bucket());
   if (message->has_bucket_policy()) put_bucket_policy(message->bucket_policy());
+  if (message->quota_bucket_id() != 0) quota_bucket_ids_.insert(message->quota_bucket_id());
 }
 
 // The tombstone of a trip stays for days anyway. Any other would slow listings if it stayed for its mark.
@@ -72,6 +73,7 @@ bool CommittedState::is_bucket_closed(uint64_t bucket_id, uint64_t generation) c
 void CommittedState::close_bucket(const pb::ClosedBucket& bucket) {
   uint64_t& generation = closed_generations_[bucket.bucket_id()];
   generation = std::max(generation, bucket.generation());
+  if (bucket.generation() == 0) quota_bucket_ids_.erase(bucket.bucket_id());  // The bucket was removed.
   if (bucket.is_deleted()) index_.add_deleted_bucket(bucket.bucket_id());
 }
 
@@ -99,10 +101,14 @@ void CommittedState::load_tables(pb::Manifest& manifest, const pb::KeyInterval& 
   for (const pb::BucketPolicy& policy : manifest.bucket_policies()) {
     if (has_keys_here(policy.bucket_id())) put_bucket_policy(policy);
   }
+  for (const uint64_t bucket_id : manifest.quota_bucket_ids()) {
+    if (has_keys_here(bucket_id)) quota_bucket_ids_.insert(bucket_id);
+  }
 }
 
 void CommittedState::save_buckets(pb::Manifest& manifest) const {
   for (const auto& [bucket_id, policy] : bucket_policies_) *manifest.add_bucket_policies() = policy;
+  manifest.mutable_quota_bucket_ids()->Add(quota_bucket_ids_.begin(), quota_bucket_ids_.end());
   for (const auto& [bucket_id, generation] : closed_generations_) {
     pb::ClosedBucket& bucket = *manifest.add_closed_buckets();
     bucket.set_bucket_id(bucket_id);

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <type_traits>
 
 #include "format/log_record.h"
 #include "index/object_index.h"
 #include "protocol/keys.h"
+#include "range/quota_guard.h"
 #include "range/read_leases.h"
 #include "range/segment_table.h"
 
@@ -24,6 +26,7 @@ class CommittedState {
 
   // Changes to the segment table and the buckets are idempotent, so a manifest may be ahead of its LSN in them.
   void apply_record(const LogRecord& record, RecordLocation location) {
+    if (quota_guard_ != nullptr) quota_guard_->count_record(record);
     apply_effects(record, record.message.get(), location);
   }
   void apply_record(const pb::LogRecord& stored, RecordLocation location) {
@@ -60,6 +63,12 @@ class CommittedState {
   // The result is empty if the bucket never had one.
   const pb::BucketPolicy& get_bucket_policy(uint64_t bucket_id) const;
 
+  // The buckets that have, or once had, a quota on keys of this range.
+  const std::set<uint64_t>& get_quota_bucket_ids() const { return quota_bucket_ids_; }
+  // Null until the range serves, so it sees no replay.
+  QuotaGuard* get_quota_guard() const { return quota_guard_; }
+  void set_quota_guard(QuotaGuard* guard) { quota_guard_ = guard; }
+
   // Moves the segments out of `manifest`.
   void load_tables(pb::Manifest& manifest, const pb::KeyInterval& interval);
   void save_buckets(pb::Manifest& manifest) const;
@@ -75,6 +84,8 @@ class CommittedState {
   ReadLeases read_leases_;
   std::map<uint64_t, uint64_t> closed_generations_;  // By bucket id.
   std::map<uint64_t, pb::BucketPolicy> bucket_policies_;
+  std::set<uint64_t> quota_bucket_ids_;
+  QuotaGuard* quota_guard_ = nullptr;
 };
 
 }  // namespace zonestore

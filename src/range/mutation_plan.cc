@@ -289,7 +289,8 @@ class MutationPlanner {
     ZS_TRY(check_target(write, response));
     if (response.is_possible_retry) return {};
     response.upload = choose_stream(write);
-    put_upload(pb::UPLOAD_KIND_BODY, response.upload);
+    pb::UploadInfo& upload = put_upload(pb::UPLOAD_KIND_BODY, response.upload);
+    if (is_feature_enabled(cluster_version_, Feature::kQuotas)) upload.set_size(write.body_offset);
     return {};
   }
 
@@ -297,7 +298,7 @@ class MutationPlanner {
     ZS_ASSIGN(const pb::UploadInfo upload, find_staged_body(write.upload));
     ZS_TRY(add_chunks(write, write.upload, write.body_offset));
     if (std::abs(now_ms_ - upload.created_ms()) > kUploadRefreshIntervalMs)
-      put_upload(pb::UPLOAD_KIND_BODY, write.upload);
+      put_upload(pb::UPLOAD_KIND_BODY, write.upload).set_size(upload.size());
     return {};
   }
 

@@ -166,6 +166,7 @@ Task<> Range::recover_and_serve(TaskScope* scope) {
   scope->spawn(parts_->rebuild_guard.record_epoch(parts_->runtime));
   scope->spawn(verify_excused_replicas(parts_->services, parts_->root_store));
   scope->spawn(parts_->root_store.follow_cluster_version());
+  if (parts_->config.serve_quotas) scope->spawn(parts_->config.serve_quotas(*this));
   parts_->checkpointer.request_checkpoint();
   parts_->replace_read_only_state(nullptr);
   parts_->state.get_read_leases().start_grace_period(parts_->runtime.get_time());
@@ -380,6 +381,19 @@ Task<Result<void>> Range::commit_release(std::vector<SegmentId> segment_ids) {
   ZS_CO_TRY(co_await parts_->log.confirm_ownership());
   for (const SegmentId segment_id : segment_ids) parts_->state.get_segment_table().remove_segment(segment_id);
   co_return {};
+}
+
+const RangeConfig& Range::get_config() const { return parts_->config; }
+uint64_t Range::get_committed_lsn() const { return parts_->log.get_committed_lsn(); }
+void Range::set_quota_guard(QuotaGuard* guard) { parts_->state.set_quota_guard(guard); }
+bool Range::has_quotas() const { return !parts_->state.get_quota_bucket_ids().empty(); }
+
+Task<Result<void>> Range::enable_quotas(uint64_t bucket_id) {
+  if (parts_->state.get_quota_bucket_ids().contains(bucket_id)) co_return {};
+  ZS_CO_TRY(check_feature_enabled(get_cluster_version(), Feature::kQuotas));
+  std::vector<LogWrite> writes(1);
+  writes.front().record.get_or_create_message().set_quota_bucket_id(bucket_id);
+  co_return co_await parts_->log.commit_records(std::move(writes));
 }
 
 }  // namespace zonestore

@@ -18,6 +18,7 @@
 
 namespace zonestore {
 
+class QuotaGuard;
 class RangeOperation;
 class SegmentAllocator;
 class TaskScope;
@@ -25,7 +26,7 @@ struct SegmentServices;
 
 // One range during one epoch, on its owner's thread. It must outlive the tasks that its methods return. Any of those
 // tasks may be cancelled. A commit fails with kNotOwner (no effect) or kUnknownOutcome only if the range is stopping.
-class Range {
+class Range : public std::enable_shared_from_this<Range> {
  public:
   Range(SegmentServices& services, Coordinator& coordinator, WriteAdmission& admission, const RangeConfig& config,
         pb::RangeRoot root, int64_t revision);
@@ -103,6 +104,16 @@ class Range {
   // Removes the entries. Fails with kConflict, and no effect, if any is referenced. With or without ids,
   // success proves that no later epoch had served when it was called. It needs no free zone.
   Task<Result<void>> commit_release(std::vector<SegmentId> segment_ids);
+
+  // These are for RangeConfig::serve_quotas.
+
+  const RangeConfig& get_config() const;
+  uint64_t get_committed_lsn() const;
+  void set_quota_guard(QuotaGuard* guard);
+  // Whether the writes of any bucket need the guard's consent.
+  bool has_quotas() const;
+  // Makes that true for the bucket, also for every later owner of these keys.
+  Task<Result<void>> enable_quotas(uint64_t bucket_id);
 
  private:
   struct Components;

@@ -11,6 +11,8 @@
 
 namespace zonestore {
 
+class Range;
+
 struct RangeConfig {
   // A checkpoint starts when the log's tail reaches any of these bounds. They limit the work of a failover.
   uint64_t max_tail_records = 8192;
@@ -36,6 +38,8 @@ struct RangeConfig {
   IndexOptions index;
   // Called with the index key of each object that a committed record changes. It must not call the range.
   std::function<void(std::string_view)> on_object_changed;
+  // Its task runs from the end of the recovery until the range stops, and provides the QuotaGuard.
+  std::function<Task<>(Range&)> serve_quotas;
 };
 
 }  // namespace zonestore

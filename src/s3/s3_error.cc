@@ -54,6 +54,8 @@ S3Error to_s3_error(const Error& error) {
       return S3Error::kIncompleteBody;
     case ErrorCode::kTooLarge:
       return S3Error::kEntityTooLarge;
+    case ErrorCode::kQuotaExceeded:
+      return S3Error::kQuotaExceeded;
     case ErrorCode::kInternal:
     case ErrorCode::kNotFound:
     case ErrorCode::kCorruption:

@@ -59,6 +59,7 @@ namespace zonestore {
   X(NotImplemented, 501)                    \
   X(ObjectNotAppendable, 409)               \
   X(PreconditionFailed, 412)                \
+  X(QuotaExceeded, 403)                     \
   X(RequestHeaderSectionTooLarge, 400)      \
   X(RequestTimeTooSkewed, 403)              \
   X(RequestTimeout, 400)                    \

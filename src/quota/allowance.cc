@@ -1,0 +1,66 @@
+#include "quota/allowance.h"
+
+#include <utility>
+
+namespace zonestore {
+namespace {
+
+// Without any total, the first allowance could go to a prefix that is full. Small ranges have reported by this time.
+constexpr Duration kMaxWaitForTotal = 1s;
+// Far above the interval at which a gateway repeats a write that it holds.
+constexpr Duration kReservationLifetime = 500ms;
+
+}  // namespace
+
+Allowance::Allowance(uint64_t max_bytes, TimePoint now)
+    : max_bytes_(max_bytes), blind_start_time_(now + kMaxWaitForTotal) {}
+
+void Allowance::update_rule(const pb::QuotaUpdate::Rule& rule) {
+  max_bytes_ = rule.max_bytes();
+  remaining_bytes_ = std::min(remaining_bytes_, get_allowance_bytes(max_bytes_) + reported_reservation_bytes_);
+  if (is_acknowledged_) return;
+  ledger_bytes_ = rule.total().bytes();
+  if (rule.total().is_complete()) blind_start_time_ = TimePoint::min();
+}
+
+Allowance::Decision Allowance::admit_growth(uint64_t growth_bytes, std::optional<uint64_t> used_bytes, TimePoint now) {
+  if (used_bytes.value_or(0) + get_other_bytes() + growth_bytes > max_bytes_) return Decision::kRefuse;
+  // The total may be too high, so it refuses nothing.
+  if (!is_acknowledged_ && (now < blind_start_time_ || ledger_bytes_ + blind_bytes_ + growth_bytes > max_bytes_))
+    return Decision::kAwaitLedger;
+  if (growth_bytes > remaining_bytes_) {
+    if (used_bytes && growth_bytes > get_allowance_bytes(max_bytes_) / 2) {
+      reserved_level_bytes_ = std::max(reserved_level_bytes_, *used_bytes + growth_bytes);
+      reservation_end_time_ = now + kReservationLifetime;
+    }
+    return Decision::kAwaitLedger;
+  }
+  if (used_bytes.value_or(0) + growth_bytes >= reserved_level_bytes_) reserved_level_bytes_ = 0;
+  remaining_bytes_ -= growth_bytes;
+  unreported_bytes_ += growth_bytes;
+  blind_bytes_ += growth_bytes;
+  return Decision::kAdmit;
+}
+
+bool Allowance::take_refill_request() {
+  return remaining_bytes_ < get_allowance_bytes(max_bytes_) / 2 && !std::exchange(is_refill_requested_, true);
+}
+
+uint64_t Allowance::start_report(uint64_t used_bytes, TimePoint now) {
+  if (now >= reservation_end_time_) reserved_level_bytes_ = 0;
+  reported_reservation_bytes_ = std::max(reserved_level_bytes_, used_bytes) - used_bytes;
+  // The ledger may apply the report although its answer is lost.
+  remaining_bytes_ = std::min(remaining_bytes_, get_allowance_bytes(max_bytes_) + reported_reservation_bytes_);
+  unreported_bytes_ = 0;
+  return used_bytes + reported_reservation_bytes_;
+}
+
+void Allowance::acknowledge_report(uint64_t other_bytes) {
+  const uint64_t granted_bytes = get_allowance_bytes(max_bytes_) + reported_reservation_bytes_;
+  remaining_bytes_ = granted_bytes - std::min(granted_bytes, unreported_bytes_);
+  ledger_bytes_ = other_bytes;
+  is_acknowledged_ = true;
+  is_refill_requested_ = false;
+}
+
+}  // namespace zonestore

@@ -1,0 +1,245 @@
+#include "quota/range_quotas.h"
+
+#include "base/log.h"
+#include "base/metrics.h"
+#include "base/probe.h"
+#include "range/range_log.h"
+
+namespace zonestore {
+namespace {
+
+constexpr size_t kEntriesPerSeek = 16;  // They take about the same time.
+constexpr Duration kIndexCheckInterval = 10ms;
+// A client can repeat a write without end, so one that is not admitted causes reports only at this interval.
+constexpr Duration kRefusalReportInterval = 20ms;
+constexpr Duration kMinReportInterval = 1ms;
+constexpr Duration kRefusalTimeout = 200ms;
+// With more room than the largest write needs, the other ranges need not learn of a deletion at once.
+constexpr uint64_t kMaxWriteBytes = uint64_t{5} << 30;
+
+Task<Error> defer_write(std::string_view reason) {
+  ZS_PROBE("quota.write_awaits_ledger");
+  co_return make_error(ErrorCode::kUnavailable, "the write cannot be checked against the quotas until {}", reason)
+      .error();
+}
+
+}  // namespace
+
+RangeQuotas::RangeQuotas(Runtime& runtime, Range& range, ReportCallback request_report)
+    : runtime_(runtime),
+      range_(range),
+      interval_(range.get_root().interval()),
+      request_report_(std::move(request_report)) {
+  range_.set_quota_guard(this);
+}
+
+Task<> RangeQuotas::count_usage() {
+  while (true) {
+    if (uncounted_prefixes_.empty() && (!bucket_scan_ || bucket_scan_->is_complete())) {
+      co_await scan_added_.wait();
+    } else if (!range_.get_index().has_exact_usage()) {
+      co_await runtime_.sleep_for(kIndexCheckInterval);
+    } else if (const Result<void> advanced = advance_scans(); advanced) {
+      co_await runtime_.wait_for_step();
+    } else {
+      log_warning("range={:016x} cannot count its usage: {}", range_.get_root().range_id(), advanced.error().message);
+      co_await Condition().wait();
+    }
+  }
+}
+
+Result<void> RangeQuotas::advance_scans() {
+  ObjectIndex& index = range_.get_index();
+  const size_t max_entry_count = range_.get_config().index.entries_per_step;
+  if (uncounted_prefixes_.empty() && bucket_scan_) {
+    ZS_TRY(bucket_scan_->advance_scan(index, max_entry_count, [&](std::string_view key, const Usage& usage) {
+      bucket_usages_[get_bucket_id(key)].add_usage(usage);
+    }));
+  }
+  for (size_t entry_count = 0; entry_count < max_entry_count && !uncounted_prefixes_.empty();) {
+    const PrefixPointer prefix = uncounted_prefixes_.front();
+    const auto add_usage = [&](std::string_view, const Usage& usage) { prefix->usage.add_usage(usage); };
+    ZS_ASSIGN(const size_t passed_count, prefix->scan.advance_scan(index, max_entry_count - entry_count, add_usage));
+    entry_count += passed_count + kEntriesPerSeek;
+    if (!prefix->scan.is_complete() && !prefix->is_removed) continue;
+    uncounted_prefixes_.pop_front();
+    mark_changed(prefix);
+    request_report_(kMinReportInterval);
+  }
+  return {};
+}
+
+void RangeQuotas::count_record(const LogRecord& record) {
+  if (!bucket_scan_ && prefixes_.empty()) return;
+  const auto entry = find_prefix(prefixes_, record.key);
+  if (!bucket_scan_ && entry == prefixes_.end()) return;
+  int64_t growth_bytes = 0;
+  visit_usage_changes(range_.get_index(), record, [&](UploadId upload_id, const Usage& change) {
+    if (bucket_scan_ && bucket_scan_->is_counted(record.key, upload_id))
+      bucket_usages_[get_bucket_id(record.key)].add_usage(change);
+    if (entry == prefixes_.end() || !entry->second->scan.is_counted(record.key, upload_id)) return;
+    entry->second->usage.add_usage(change);
+    growth_bytes += change.get_charged_bytes();
+  });
+  if (growth_bytes == 0) return;
+  const Prefix& prefix = *entry->second;
+  mark_changed(entry->second);
+  const uint64_t earlier_bytes = prefix.allowance.get_other_bytes() + prefix.usage.get_charged_bytes() - growth_bytes;
+  if (growth_bytes < 0 && prefix.is_shared && earlier_bytes + kMaxWriteBytes > prefix.allowance.get_max_bytes())
+    request_report_(kMinReportInterval);
+}
+
+std::optional<Task<Error>> RangeQuotas::charge_write(std::string_view key, std::span<const LogWrite> writes,
+                                                     uint64_t first_lsn) {
+  const auto entry = find_prefix(prefixes_, key);
+  if (entry == prefixes_.end() && rules_version_ != 0) return std::nullopt;
+  int64_t growth_bytes = 0;
+  for (const LogWrite& write : writes) {
+    visit_usage_changes(range_.get_index(), write.record,
+                        [&](UploadId, const Usage& change) { growth_bytes += change.get_charged_bytes(); });
+  }
+  if (growth_bytes <= 0) return std::nullopt;
+  if (rules_version_ == 0) {
+    request_report_(kRefusalReportInterval);
+    return defer_write("the range has loaded them");
+  }
+
+  release_committed_writes();
+  Prefix& prefix = *entry->second;
+  const std::optional<uint64_t> used_bytes = get_used_bytes(prefix);
+  const Allowance::Decision decision = prefix.allowance.admit_growth(growth_bytes, used_bytes, runtime_.get_time());
+  if (decision == Allowance::Decision::kRefuse &&
+      used_bytes.value_or(0) + growth_bytes > prefix.allowance.get_max_bytes())
+    return refuse_write(runtime_, entry->second, growth_bytes, /*awaited_sequence=*/0);
+  mark_changed(entry->second);
+  if (decision != Allowance::Decision::kAdmit) {
+    request_report_(kRefusalReportInterval);
+    return decision == Allowance::Decision::kRefuse
+               ? refuse_write(runtime_, entry->second, growth_bytes, report_count_ + 1)
+               : defer_write("all ranges of its prefix have reported their usage");
+  }
+  if (prefix.allowance.take_refill_request()) request_report_(kMinReportInterval);
+  if (!used_bytes) ZS_PROBE("quota.write_admitted_before_count");
+  prefix.uncommitted_bytes += growth_bytes;
+  uncommitted_writes_.push_back({first_lsn, static_cast<uint64_t>(growth_bytes), entry->second});
+  return std::nullopt;
+}
+
+// SDKs do not retry a 403, so a refusal that depends on other ranges waits for their current bytes. The client may have
+// just deleted an object there.
+Task<Error> RangeQuotas::refuse_write(Runtime& runtime, PrefixPointer prefix, uint64_t growth_bytes,
+                                      uint64_t awaited_sequence) {
+  const TimePoint deadline = runtime.get_time() + kRefusalTimeout;
+  while (prefix->ended_report_sequence < awaited_sequence && runtime.get_time() < deadline)
+    co_await prefix->report_ended.wait_until(runtime, deadline);
+  const uint64_t used_bytes = get_used_bytes(*prefix).value_or(0) + prefix->allowance.get_other_bytes();
+  if (used_bytes + growth_bytes <= prefix->allowance.get_max_bytes())
+    co_return co_await defer_write("it is repeated, because other ranges have freed bytes");
+  ZS_PROBE("quota.write_refused");
+  thread_local auto& refusals = get_counter("zonestore_quota_refusals_total", "Writes that a quota has refused.");
+  refusals.Increment();
+  // The writer may not be allowed to list the prefix, so the message omits its usage.
+  co_return make_error(ErrorCode::kQuotaExceeded,
+                       R"({} more bytes would exceed max_bytes={} of the quota of prefix="{}")", growth_bytes,
+                       prefix->allowance.get_max_bytes(), get_object_key(prefix->index_prefix))
+      .error();
+}
+
+const std::map<uint64_t, Usage>* RangeQuotas::count_buckets() {
+  if (!bucket_scan_) {
+    bucket_scan_.emplace(interval_);
+    scan_added_.notify_all();
+  }
+  if (!bucket_scan_->is_complete()) return nullptr;
+  std::erase_if(bucket_usages_, [](const auto& bucket) { return bucket.second == Usage(); });
+  return &bucket_usages_;
+}
+
+const Usage* RangeQuotas::find_prefix_usage(std::string_view index_prefix) const {
+  const auto entry = prefixes_.find(index_prefix);
+  return entry != prefixes_.end() && entry->second->scan.is_complete() ? &entry->second->usage : nullptr;
+}
+
+void RangeQuotas::start_report(pb::QuotaReport& report) {
+  *report.mutable_interval() = interval_;
+  report.set_epoch(range_.get_root().epoch());
+  report.set_sequence(++report_count_);
+  report.set_rules_version(rules_version_);
+  release_committed_writes();
+  if (!prefixes_.empty()) {
+    for (const PrefixPointer& prefix : {prefixes_.begin()->second, prefixes_.rbegin()->second}) {
+      if (prefix->is_shared) mark_changed(prefix);
+    }
+  }
+  for (PrefixPointer& prefix : std::exchange(changed_prefixes_, {})) {
+    prefix->is_changed = false;
+    const std::optional<uint64_t> used_bytes = get_used_bytes(*prefix);
+    if (!used_bytes || prefix->is_removed) continue;
+    pb::QuotaReport::Charge& charge = *report.add_charges();
+    charge.set_index_prefix(prefix->index_prefix);
+    charge.set_bytes(prefix->allowance.start_report(*used_bytes, runtime_.get_time()));
+    reported_prefixes_.push_back(std::move(prefix));
+  }
+}
+
+void RangeQuotas::finish_report(const pb::QuotaUpdate* update) {
+  int index = 0;
+  for (const PrefixPointer& prefix : std::exchange(reported_prefixes_, {})) {
+    const bool is_acknowledged =
+        update != nullptr && index < update->other_totals_size() && update->other_totals(index).is_complete();
+    if (is_acknowledged) prefix->allowance.acknowledge_report(update->other_totals(index).bytes());
+    if (!is_acknowledged || prefix->allowance.has_reservation()) mark_changed(prefix);
+    prefix->ended_report_sequence = report_count_;
+    prefix->report_ended.notify_all();
+    ++index;
+  }
+  if (update != nullptr && update->rules_version() != rules_version_) replace_rules(*update);
+}
+
+void RangeQuotas::replace_rules(const pb::QuotaUpdate& update) {
+  rules_version_ = update.rules_version();
+  auto entry = prefixes_.begin();
+  const auto remove_entry = [&] {
+    entry->second->is_removed = true;
+    entry = prefixes_.erase(entry);
+  };
+  for (const pb::QuotaUpdate::Rule& rule : update.rules()) {
+    while (entry != prefixes_.end() && entry->first < rule.index_prefix()) remove_entry();
+    if (entry == prefixes_.end() || entry->first != rule.index_prefix()) {
+      const pb::KeyInterval keys = get_prefix_interval(rule.index_prefix());
+      const PrefixPointer& added = uncounted_prefixes_.emplace_back(
+          std::make_shared<Prefix>(Prefix{.index_prefix = rule.index_prefix(),
+                                          .is_shared = !contains_interval(interval_, keys),
+                                          .allowance = {rule.max_bytes(), runtime_.get_time()},
+                                          .scan = UsageScan(intersect_intervals(interval_, keys))}));
+      entry = prefixes_.emplace_hint(entry, rule.index_prefix(), added);
+      scan_added_.notify_all();
+    } else if (!rule.total().is_complete()) {
+      mark_changed(entry->second);  // The ledger may be a new one.
+      request_report_(kMinReportInterval);
+    }
+    entry->second->allowance.update_rule(rule);
+    ++entry;
+  }
+  while (entry != prefixes_.end()) remove_entry();
+}
+
+void RangeQuotas::mark_changed(const PrefixPointer& prefix) {
+  if (!std::exchange(prefix->is_changed, true)) changed_prefixes_.push_back(prefix);
+}
+
+// The records of one write are applied together.
+void RangeQuotas::release_committed_writes() {
+  const uint64_t committed_lsn = range_.get_committed_lsn();
+  for (; !uncommitted_writes_.empty() && uncommitted_writes_.front().first_lsn <= committed_lsn;
+       uncommitted_writes_.pop_front()) {
+    uncommitted_writes_.front().prefix->uncommitted_bytes -= uncommitted_writes_.front().growth_bytes;
+  }
+}
+
+std::optional<uint64_t> RangeQuotas::get_used_bytes(const Prefix& prefix) {
+  if (!prefix.scan.is_complete()) return std::nullopt;
+  return prefix.usage.get_charged_bytes() + prefix.uncommitted_bytes;
+}
+
+}  // namespace zonestore

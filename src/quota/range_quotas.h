@@ -1,0 +1,92 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "quota/allowance.h"
+#include "quota/prefix_map.h"
+#include "quota/usage.h"
+#include "range/quota_guard.h"
+#include "range/range.h"
+#include "runtime/sync.h"
+
+namespace zonestore {
+
+// The usage and the quotas of one serving range. It counts nothing until a query or a quota needs that.
+class RangeQuotas final : public QuotaGuard {
+ public:
+  // Asks for a report once this long has passed since the start of the previous one.
+  using ReportCallback = std::function<void(Duration)>;
+
+  RangeQuotas(Runtime& runtime, Range& range, ReportCallback request_report);
+  RangeQuotas(const RangeQuotas&) = delete;
+  RangeQuotas& operator=(const RangeQuotas&) = delete;
+  ~RangeQuotas() override { range_.set_quota_guard(nullptr); }
+
+  Range& get_range() const { return range_; }
+  // Performs the scans, in steps. Never ends.
+  Task<> count_usage();
+
+  void count_record(const LogRecord& record) override;
+  std::optional<Task<Error>> charge_write(std::string_view key, std::span<const LogWrite> writes,
+                                          uint64_t first_lsn) override;
+
+  // Returns the usage by bucket id, or null until the scan that the first call starts has ended.
+  const std::map<uint64_t, Usage>* count_buckets();
+  // Returns null unless the range has the quota, and has counted it.
+  const Usage* find_prefix_usage(std::string_view index_prefix) const;
+
+  // The report has the prefixes that have changed, and those that other ranges share.
+  void start_report(pb::QuotaReport& report);
+  // `update` is null if the ledger has not answered.
+  void finish_report(const pb::QuotaUpdate* update);
+
+ private:
+  struct Prefix {
+    std::string index_prefix;
+    bool is_shared = false;
+    Allowance allowance;
+    UsageScan scan;
+    Usage usage{};
+    uint64_t uncommitted_bytes = 0;
+    bool is_changed = false;  // It is in `changed_prefixes_`.
+    bool is_removed = false;
+    uint64_t ended_report_sequence = 0;
+    Condition report_ended{};
+  };
+  using PrefixPointer = std::shared_ptr<Prefix>;
+
+  struct UncommittedWrite {
+    uint64_t first_lsn = 0;
+    uint64_t growth_bytes = 0;
+    PrefixPointer prefix;
+  };
+
+  Result<void> advance_scans();
+  static Task<Error> refuse_write(Runtime& runtime, PrefixPointer prefix, uint64_t growth_bytes,
+                                  uint64_t awaited_sequence);
+  void replace_rules(const pb::QuotaUpdate& update);
+  void mark_changed(const PrefixPointer& prefix);
+  void release_committed_writes();
+  static std::optional<uint64_t> get_used_bytes(const Prefix& prefix);
+
+  Runtime& runtime_;
+  Range& range_;
+  const pb::KeyInterval interval_;
+  const ReportCallback request_report_;
+
+  std::optional<UsageScan> bucket_scan_;
+  std::map<uint64_t, Usage> bucket_usages_;
+  std::deque<PrefixPointer> uncounted_prefixes_;
+  Condition scan_added_;
+
+  uint64_t rules_version_ = 0;
+  PrefixMap<PrefixPointer> prefixes_;
+  std::deque<UncommittedWrite> uncommitted_writes_;
+  std::vector<PrefixPointer> changed_prefixes_;
+  std::vector<PrefixPointer> reported_prefixes_;  // Those of the report in flight.
+  uint64_t report_count_ = 0;
+};
+
+}  // namespace zonestore
