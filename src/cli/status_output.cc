@@ -167,7 +167,8 @@ std::string format_status_text(const pb::ClusterStatus& status) {
     text += format_node_line(node, node.name() == status.controller_name() ? "active" : "standby",
                              "controller at " + node.address());
   for (const pb::ClusterStatus::Problem& problem : status.problems())
-    text += fmt::format("\nProblem: {}\nRemedy:  {}\n", problem.description(), problem.remedy());
+    text += fmt::format("\nProblem: {}\nCode:    {}\nRemedy:  {}\n", problem.description(), problem.code(),
+                        problem.remedy());
   return text;
 }
 

@@ -87,7 +87,7 @@ def test_status_and_locate(cluster):
 
     kill_nodes(cluster, ["target-0"])
     wait_until(lambda: "target_down" in list_problem_codes(cluster), "the target is reported")
-    assert "Remedy:  Start it" in cluster.run_command("status")
+    assert "Code:    target_down\nRemedy:  Start it" in cluster.run_command("status")
     cluster.stop()
     status = cluster.get_status()
     assert (status["health"], status["problems"][0]["code"]) == ("unavailable", "no_controller")
