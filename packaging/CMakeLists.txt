@@ -7,7 +7,7 @@ foreach(role IN ITEMS controller gateway target)
   configure_file(zonestore.service.in zonestore-${role}.service @ONLY)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/zonestore-${role}.service DESTINATION lib/systemd/system)
 endforeach()
-install(FILES zonestore.toml prometheus/alerts.yml DESTINATION share/zonestore)
+install(FILES zonestore.toml grafana/dashboard.json prometheus/alerts.yml DESTINATION share/zonestore)
 install(FILES ../CHANGELOG.md ../README.md DESTINATION share/doc/zonestore)
 install(DIRECTORY ../docs ../examples DESTINATION share/doc/zonestore PATTERN __pycache__ EXCLUDE)
 

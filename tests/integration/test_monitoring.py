@@ -28,7 +28,7 @@ def wait_for_text(browser, element_id, pattern):
 def test_status_page_needs_the_password_and_is_read_only(shared_cluster):
     url = shared_cluster.get_node("controller-0")["status_url"]
     password = shared_cluster.read_description()["status_password"]
-    for path in ("/", "/snapshot.json"):
+    for path in ("/", "/snapshot.json", "/usage.json"):
         for credentials in (None, ("operator", ""), ("operator", password[:-1]), (password, "")):
             assert requests.get(url + path, auth=credentials, timeout=60).status_code == 401
         assert requests.get(url + path, auth=("operator", password), timeout=60).status_code == 200
@@ -42,6 +42,7 @@ def test_status_page_follows_load_and_failures(start_cluster, browser):
     with run_fleet_load(cluster, LOAD_ARGUMENTS):
         wait_for_text(browser, "operations", r"AppendObject [1-9][\d,.]* [\d,.]+ ms [\d,.]+ ms")
         wait_for_text(browser, "summary", r"[1-9][\d.]* zones reset/s")
+        wait_for_text(browser, "buckets", r"\n[\w-]+ [1-9][\d,]* [1-9][\d,.]* MiB 0 B 0 B")
         wait_for_text(browser, "ranges", r"serving gateway-\d")
     assert len(re.findall(r"target-\d up \d+\.\d+\.\d+ domain-\d .* 2 healthy", get_text(browser, "targets"))) == 6
     assert len(re.findall(r"gateway-\d up", get_text(browser, "gateways"))) == 3

@@ -7,6 +7,7 @@
 #include "cli/admin_commands.h"
 #include "cli/monitoring/gateway_statistics.h"
 #include "cli/monitoring/web_assets.h"
+#include "cli/quota_commands.h"
 #include "cli/status_output.h"
 #include "s3/auth/sha256.h"
 #include "s3/text.h"
@@ -17,6 +18,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration kRequestTimeout = 1s;
+constexpr Duration kUsageTimeout = 8s;
 
 struct Response {
   int status = 200;
@@ -68,6 +70,12 @@ Task<std::string> fetch_snapshot(NodeEnvironment environment) {
                         gateways.dump(-1, ' ', false, Json::error_handler_t::replace));
 }
 
+Task<std::string> fetch_usage(NodeEnvironment environment) {
+  const auto buckets = co_await run_with_timeout(environment.runtime, kUsageTimeout, fetch_bucket_usages(environment));
+  if (buckets) co_return fmt::format(R"({{"buckets": {}}})", *buckets);
+  co_return Json{{"error", buckets.error().message}}.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
 Task<Response> make_response(const HttpHead& request, NodeEnvironment environment, std::string_view password) {
   if (!has_password(request, password)) co_return {.status = 401, .body = "the password is status_password\n"};
   if (request.method != "GET" && request.method != "HEAD") co_return {.status = 405, .body = "the page is read-only\n"};
@@ -75,6 +83,7 @@ Task<Response> make_response(const HttpHead& request, NodeEnvironment environmen
   if (path == "/") co_return {.content_type = "text/html; charset=utf-8", .body = kStatusPageHtml};
   if (path == "/status.css") co_return {.content_type = "text/css", .body = kStatusPageStyle};
   if (path == "/status.js") co_return {.content_type = "text/javascript", .body = kStatusPageScript};
+  if (path == "/usage.json") co_return {.content_type = "application/json", .body = co_await fetch_usage(environment)};
   if (path != "/snapshot.json") co_return {.status = 404, .body = "the page is at /\n"};
   co_return {.content_type = "application/json", .body = co_await fetch_snapshot(environment)};
 }

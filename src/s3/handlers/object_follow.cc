@@ -63,6 +63,7 @@ Task<Result<void>> stream_appends(S3Request& request, ObjectFollower& follower, 
     if (bytes.empty() && request.exchange.is_abandoned())
       co_return make_error(ErrorCode::kConnectionLost, "the client has closed the connection");
     offset += bytes.size();
+    request.context.transfers.count_read_bytes(request.name.bucket, bytes.size());
     if (!bytes.empty()) ZS_CO_TRY(co_await request.write_body(std::move(bytes)));
   }
   request.log_request();

@@ -66,6 +66,7 @@ Task<Result<void>> post_object(S3Request& request) {
   FormBody body(request, limits);
   ZS_CO_TRY(co_await body.open_body());
   ZS_CO_ASSIGN(const auto& response, co_await request.objects.write_object(request.name, write, body));
+  request.context.transfers.count_written_bytes(request.name.bucket, body.get_size());
   co_return co_await send_result(request, response.object.to_message(write.attributes));
 }
 

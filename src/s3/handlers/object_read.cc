@@ -141,6 +141,7 @@ Task<Result<void>> stream_object(S3Request& request, ObjectReader& reader, Respo
     // The first read precedes the response head, so that its failure gets a status code.
     if (offset == 0) request.start_response(head.status, std::exchange(head.headers, {}), head.content_length);
     offset += bytes.size();
+    request.context.transfers.count_read_bytes(request.name.bucket, bytes.size());
     ZS_CO_TRY(co_await request.write_body(std::move(bytes)));
   } while (offset < head.content_length);
   co_return {};

@@ -68,6 +68,7 @@ Task<Result<void>> put_object(S3Request& request) {
   RequestBody body(request);
   ZS_CO_TRY(co_await body.open_body({.needs_md5 = true, .streams_unsized_body = true}));
   ZS_CO_ASSIGN(const auto& response, co_await request.objects.write_object(request.name, write, body));
+  request.context.transfers.count_written_bytes(request.name.bucket, body.get_size());
   const pb::ObjectInfo object = response.object.to_message(write.attributes);
   HttpHeaders headers = request.make_headers();
   headers.add_header("ETag", quote_etag(format_client_etag(request.name.bucket, request.name.key, object)));
@@ -97,6 +98,7 @@ Task<Result<void>> append_object(S3Request& request) {
   }
   ZS_CO_TRY(result);
   const WriteResponse& response = *result;
+  if (!response.is_possible_retry) request.context.transfers.count_written_bytes(request.name.bucket, body.get_size());
   if (response.lacks_requested_hold) ZS_CO_TRY(co_await hold_retried_trip(request, response.object.version));
   HttpHeaders headers = request.make_headers();
   headers.add_trusted_header("x-amz-object-size", std::to_string(end_offset));
@@ -120,6 +122,7 @@ Task<Result<void>> upload_part(S3Request& request) {
   RequestBody body(request);
   ZS_CO_TRY(co_await body.open_body(options));
   ZS_CO_TRY(co_await request.objects.write_object(request.name, write, body));
+  request.context.transfers.count_written_bytes(request.name.bucket, body.get_size());
   HttpHeaders headers = request.make_headers();
   headers.add_header("ETag", quote_etag(encode_hex(body.get_digests().md5.view())));
   add_checksum_header(body.get_digests().checksum, headers);

@@ -1,7 +1,8 @@
-// Renders /snapshot.json. Data enters the document only as text nodes, never as markup.
+// Renders /snapshot.json and /usage.json. Data enters the document only as text nodes, never as markup.
 "use strict";
 
 const POLL_INTERVAL_MS = 2000;
+const USAGE_POLL_INTERVAL_MS = 10000;
 const FETCH_TIMEOUT_MS = 10000;
 const WINDOW_INTERVAL_COUNT = 15;
 const MAX_INTERVAL_COUNT = 150;
@@ -275,14 +276,37 @@ function renderStatus(status) {
   renderRanges(status);
 }
 
+function renderBuckets(buckets) {
+  const numberColumns = {
+    Objects: (usage) => formatNumber(usage.object_count),
+    Size: (usage) => formatBytes(usage.bytes),
+    "In unfinished uploads": (usage) => formatBytes(usage.part_bytes),
+    "In kept objects": (usage) => formatBytes(usage.kept_bytes),
+  };
+  buckets.sort((left, right) => right.bytes - left.bytes);
+  setContent("buckets", createTable(buckets, { Name: (usage) => usage.bucket }, numberColumns));
+}
+
+async function fetchJson(path) {
+  // `origin` omits credentials in the page's URL, which fetch() rejects.
+  const url = new URL(path, location.origin + location.pathname);
+  const response = await fetch(url, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
+  if (!response.ok) throw new Error(`HTTP status ${response.status}`);
+  return response.json();
+}
+
+// Every range takes part in this request, so it is rarer than the snapshots.
+async function refreshBuckets() {
+  const usage = await fetchJson("usage.json").catch((error) => ({ error: error.message }));
+  if (usage.buckets) renderBuckets(usage.buckets);
+  setContent("buckets-detail", usage.error ? `not current: ${usage.error}` : "");
+  setTimeout(refreshBuckets, USAGE_POLL_INTERVAL_MS);
+}
+
 async function refreshPage() {
   const banner = document.getElementById("connection-error");
   try {
-    // `origin` omits credentials in the page's URL, which fetch() rejects.
-    const url = new URL("snapshot.json", location.origin + location.pathname);
-    const response = await fetch(url, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
-    if (!response.ok) throw new Error(`HTTP status ${response.status}`);
-    const snapshot = await response.json();
+    const snapshot = await fetchJson("snapshot.json");
     recordSnapshot(snapshot);
     renderStatus(snapshot.status);
     banner.hidden = true;
@@ -296,3 +320,4 @@ async function refreshPage() {
 }
 
 refreshPage();
+refreshBuckets();
