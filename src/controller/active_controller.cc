@@ -279,6 +279,7 @@ pb::HeartbeatResponse ActiveController::make_response(const Member& member, cons
 pb::Directives ActiveController::make_directives(const Member& member) const {
   pb::Directives directives;
   directives.set_unix_time_ms(summary_.reference_time_ms);
+  stale_drive_policy_.request_scrub(directives);
   if (state_.coding_policy.version() > 0) *directives.mutable_coding_policy() = state_.coding_policy;
   const NodeEntry& node = state_.nodes.at(member.id.node_id);
   directives.set_are_absent_drives_repaired(node.is_target() && member.report_count > 0 &&

@@ -141,8 +141,8 @@ struct RangeEntry {
   int64_t revision = 0;
   pb::RangeReport report;      // Possibly of an earlier epoch.
   uint64_t continuity_id = 0;  // Election::get_continuity_id() at the last report of an owner that served.
-  // The map of the last report with awaits_zones. It outlasts the reassignment of a stalled recovery.
-  pb::MapVersion blocked_version;
+  // The map of the last report with has_verified_copies. It outlasts the reassignment of a stalled recovery.
+  pb::MapVersion verified_copies_version;
   // The uptime, and the owner's report_count, when the root last changed or the owner last listed the range.
   Duration confirmation_time{};
   uint64_t confirmation_report_count = 0;

@@ -100,7 +100,7 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
   }
   summary.reference_time_ms = compute_reference_time_ms(domain_times_ms);
   summary.is_complete = !summary.has_unknown_target && !state.ranges.empty() && state.halt_reason.empty();
-  summary.has_read_logs = summary.awaits_only_placement = summary.is_complete;
+  summary.has_verified_copies = summary.awaits_only_placement = summary.is_complete;
   for (const auto& [range_id, range] : state.ranges) {
     summary.live_bytes += range.report.live_bytes();
     summary.missing_bytes += range.report.missing_bytes();
@@ -113,18 +113,19 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
     summary.under_replicated_segments += range.report.under_replicated_segments();
     summary.unverified_segments += range.report.unverified_segments();
     summary.single_copy_segments += range.report.single_copy_segments();
+    summary.no_intact_copy_segments += range.report.no_intact_copy_segments();
     summary.lacks_repair_zones |= range.report.lacks_repair_zones();
+    summary.has_repairable_single_copy |= range.report.single_copy_segments() > 0 && !range.report.lacks_repair_zones();
     summary.unreadable_segments += range.report.unreadable_segments();
     summary.draining_segments += range.report.draining_segments();
     const bool is_current =
         state.is_serving(range) && state.map.has_current_topology(state.find_owner(range)->reported_version);
     summary.is_complete &= is_current;
-    const bool is_blocked = state.map.has_current_topology(range.blocked_version);
+    const bool is_blocked = state.map.has_current_topology(range.verified_copies_version);
     const bool is_closing = range.has_report() && range.report.state() == pb::RANGE_STATE_CLOSING;
     summary.awaits_only_placement &=
         is_blocked || is_closing || (is_current && range.report.unreadable_segments() == 0);
-    // A readmission makes the original of an old copy stale, and that may be the last replica of an unreadable segment.
-    summary.has_read_logs &= is_blocked || (is_current && range.report.unreadable_segments() == 0);
+    summary.has_verified_copies &= is_blocked || (is_current && range.report.no_intact_copy_segments() == 0);
   }
   return summary;
 }

@@ -51,16 +51,18 @@ struct ClusterSummary {
   uint64_t kept_trip_bytes = 0;  // As three replicas, even if they are coded. live_bytes includes the trips.
   uint64_t index_bytes = 0;
   uint64_t under_replicated_segments = 0;
-  uint64_t unverified_segments = 0;  // See pb::RangeReport for these two.
+  uint64_t unverified_segments = 0;  // See pb::RangeReport for these three.
   uint64_t single_copy_segments = 0;
-  bool lacks_repair_zones = false;  // In any range.
+  uint64_t no_intact_copy_segments = 0;
+  bool lacks_repair_zones = false;          // In any range.
+  bool has_repairable_single_copy = false;  // A range has single_copy_segments, and the zones to repair one.
   uint64_t unreadable_segments = 0;
   uint64_t draining_segments = 0;
   bool is_complete = false;  // Every range serves, and has reported since the last topology change in `map_version`.
   // The same and no segment is unreadable, except for ranges that are closing, or whose recovery has read its log and
   // cannot allocate a segment.
   bool awaits_only_placement = false;
-  bool has_read_logs = false;  // Every range has found the end of its log in the current topology.
+  bool has_verified_copies = false;  // Every range has verified a copy of each segment in the current topology.
   pb::MapVersion map_version;
 };
 

@@ -80,11 +80,9 @@ void start_epoch(pb::RangeRoot& root, pb::RangeOwner owner) {
 void RangeAssigner::record_report(const Member& owner, const pb::RangeReport& report) {
   RangeEntry* range = find_value(state_.ranges, report.range_id());
   if (range == nullptr || range->root.epoch() != report.epoch() || state_.find_owner(*range) != &owner) return;
-  // Free zones do not help a range whose segment is only on absent or stale drives.
-  const bool is_blocked = report.awaits_zones() && report.unreadable_segments() == 0;
-  if (is_blocked) range->blocked_version = owner.reported_version;
+  if (report.has_verified_copies()) range->verified_copies_version = owner.reported_version;
   if (report.state() == pb::RANGE_STATE_SERVING) {
-    if (!is_blocked) range->blocked_version.Clear();
+    if (!report.has_verified_copies()) range->verified_copies_version.Clear();
     if (range->has_report() && report.written_bytes() > range->report.written_bytes()) {
       state_.written_bytes += report.written_bytes() - range->report.written_bytes();
     }
@@ -99,6 +97,7 @@ void RangeAssigner::record_report(const Member& owner, const pb::RangeReport& re
     range->report.set_epoch(report.epoch());
     range->report.set_state(report.state());
     range->report.set_is_read_only(report.is_read_only());
+    range->report.set_scrub_id(report.scrub_id());
     range->report.set_stalled_ms(report.stalled_ms());
     range->report.set_stall_reason(report.stall_reason());
     *range->report.mutable_awaited_replicas() = report.awaited_replicas();

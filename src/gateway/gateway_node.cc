@@ -103,6 +103,8 @@ struct GatewayNode::Components {
     membership.start_heartbeats([this] { return make_report(); },
                                 [this](const pb::Directives& directives) {
                                   maintenance.apply_directives(directives);
+                                  segments.scrub_id = directives.scrub_id();
+                                  segments.is_scrub_shallow = directives.is_scrub_shallow();
                                   ranges.set_gateway_thread_count(directives.space().gateway_thread_count());
                                 });
     // The ranges' own tasks outlive `ranges`, so they must not call it.

@@ -101,6 +101,21 @@ void RedundancyMonitor::count_copies(const pb::Segment& segment, const Replaceme
   for (const int index : plan.unverified_indexes) reconciler_.request_report(segment.replicas(index).target_id());
   if (!plan.unverified_indexes.empty()) report.set_unverified_segments(report.unverified_segments() + 1);
   if (plan.verified_count < 2) report.set_single_copy_segments(report.single_copy_segments() + 1);
+  if (plan.verified_count == 0 && !has_intact_backing_replicas(segment))
+    report.set_no_intact_copy_segments(report.no_intact_copy_segments() + 1);
+}
+
+bool RedundancyMonitor::has_intact_backing_replicas(const pb::Segment& segment) const {
+  const auto is_intact = [&](const pb::BackingExtent& extent) {
+    if (!is_readable(context_.view.get_replica_state(extent.source()))) return false;
+    // The zone reports cover only the segments of which this range is the primary.
+    const pb::Segment* source = context_.find_segment(extent.source_segment_id());
+    if (source == nullptr || !context_.range.is_primary(*source) || reconciler_.is_verified(*source, extent.source()))
+      return true;
+    reconciler_.request_report(extent.source().target_id());
+    return false;
+  };
+  return !segment.backing_extents().empty() && std::ranges::all_of(segment.backing_extents(), is_intact);
 }
 
 void RedundancyMonitor::count_live_bytes(const pb::Segment& segment, RedundancyScan& scan) const {

@@ -36,6 +36,7 @@ class RedundancyMonitor {
  private:
   void scan_segment(const pb::Segment& segment, RedundancyScan& scan);
   void count_copies(const pb::Segment& segment, const ReplacementPlan& plan, pb::RangeReport& report);
+  bool has_intact_backing_replicas(const pb::Segment& segment) const;
   void count_live_bytes(const pb::Segment& segment, RedundancyScan& scan) const;
 
   const MaintenanceContext& context_;

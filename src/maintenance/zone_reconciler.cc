@@ -164,12 +164,10 @@ Task<Result<void>> ZoneReconciler::reconcile_target(uint32_t target_id) {
 bool ZoneReconciler::lacks_copy(SegmentId segment_id) const {
   const pb::Segment* segment = context_.find_segment(segment_id);
   if (segment == nullptr || !context_.range.is_referenced(segment_id)) return false;
-  RedundancyScheme::CopyCounter counter{RedundancyScheme(*segment)};
-  for (const pb::Replica& replica : segment->replicas()) {
-    if (is_readable(context_.view.get_replica_state(replica)) && is_verified(*segment, replica))
-      counter.add_replica(replica.member_index());
-  }
-  return counter.get_copy_count() == 0;
+  const auto is_copy = [&](const pb::Replica& replica) {
+    return is_readable(context_.view.get_replica_state(replica)) && is_verified(*segment, replica);
+  };
+  return RedundancyScheme(*segment).count_copies(is_copy) == 0;
 }
 
 Task<Result<void>> ZoneReconciler::reset_orphans(std::vector<pb::ReportZonesResponse::Entry> orphans) {

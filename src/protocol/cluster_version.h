@@ -28,6 +28,7 @@ enum class Feature : uint8_t {
   kRelayedAppends,
   kSessions,
   kQuotas,
+  kDriveReadmission,
   kEvents,
 };
 
@@ -46,6 +47,7 @@ constexpr uint32_t get_required_version(Feature feature) {
     case Feature::kRelayedAppends:
     case Feature::kSessions:
     case Feature::kQuotas:
+    case Feature::kDriveReadmission:
     case Feature::kEvents:
       return 2;
   }

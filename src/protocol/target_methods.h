@@ -47,7 +47,7 @@ inline constexpr RpcMethod<pb::GetRootSequenceRequest, pb::GetRootSequenceRespon
                                                                                                      RpcLane::kAppend};
 inline constexpr RpcMethod<pb::ReserveZoneRequest, pb::ReserveZoneResponse> kReserveZone{112, RpcLane::kAppend};
 inline constexpr RpcMethod<pb::DescribeDrivesRequest, pb::DescribeDrivesResponse> kDescribeDrives{113, RpcLane::kBulk};
-// Release 0.3.0 used the id 114.
+inline constexpr RpcMethod<pb::ScrubReplicaRequest, pb::ScrubReplicaResponse> kScrubReplica{114, RpcLane::kBulk};
 inline constexpr RpcMethod<pb::StoreTargetListRequest, pb::StoreTargetListResponse> kStoreTargetList{115,
                                                                                                      RpcLane::kControl};
 inline constexpr RpcMethod<pb::ChargeCopyBatchRequest, pb::ChargeCopyBatchResponse> kChargeCopyBatch{120,

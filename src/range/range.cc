@@ -9,12 +9,15 @@
 #include "range/key_sampler.h"
 #include "range/rebuild_guard.h"
 #include "range/request_executor.h"
+#include "recovery/copy_verifier.h"
 #include "recovery/excused_replicas.h"
 #include "recovery/recovery.h"
 #include "runtime/steps.h"
 
 namespace zonestore {
 namespace {
+
+constexpr Duration kCopyVerificationInterval = 1s;
 
 // Drops the reference. If it is the last one, `state`, which `owner` contains, is freed in steps.
 Task<> release_state(Runtime& runtime, std::shared_ptr<void> owner, CommittedState& state) {
@@ -66,8 +69,14 @@ struct Range::Components {
   RangeLog log{services, config, root_store, pool, log_space, state};
   IndexCompactor compactor{services, root_store, checkpoint_store, state};
   Checkpointer checkpointer{services, config, root_store, checkpoint_store, compactor, state, pool, log_space, log};
-  Recovery recovery{services, allocator, root_store, state.get_segments(),
-                    std::bind_front(&Components::serve_reads, this)};
+  Recovery recovery{services,
+                    allocator,
+                    root_store,
+                    state.get_segments(),
+                    std::bind_front(&Components::serve_reads, this),
+                    std::bind_front(&Components::may_be_referenced, this),
+                    std::bind_front(&Components::find_freeing_lsn, this)};
+  CopyVerifier copy_verifier{services, std::bind_front(&Components::may_be_referenced, this)};
   RebuildGuard rebuild_guard{root_store, state, log};
   RequestExecutor executor{
       runtime,   assigned_root.interval(), admission, state, locks, log_space, checkpointer, log, rebuild_guard,
@@ -95,6 +104,34 @@ struct Range::Components {
   void replace_read_only_state(std::shared_ptr<ReadOnlyState> read_only) {
     if (const auto previous = executor.exchange_read_only_state(std::move(read_only)))
       release_scope.spawn(release_state(runtime, previous, previous->get_state()));
+  }
+
+  // During a recovery, `state` has no usage counts, and so refers to every segment.
+  Task<bool> may_be_referenced(SegmentId segment_id) const {
+    const std::shared_ptr<ReadOnlyState> read_only = executor.get_read_only_state();
+    if (!read_only) co_return state.is_referenced(segment_id);
+    std::ignore = co_await read_only->get_state().get_index().load_all_blocks();
+    co_return read_only->get_state().is_referenced(segment_id);
+  }
+
+  Task<Result<uint64_t>> find_freeing_lsn(std::span<const RecoveredRecord> tail,
+                                          std::span<const SegmentId> segment_ids) {
+    const auto replay = std::make_shared<ReadOnlyState>(services, allocator, assigned_root.interval(), config.index);
+    const Result<uint64_t> lsn = co_await replay->find_freeing_lsn(root_store.get_root(), tail, segment_ids);
+    release_scope.spawn(release_state(runtime, replay, replay->get_state()));
+    co_return lsn;
+  }
+
+  // Maintenance does not run during a close. Until the epoch is recorded, it takes retained segments that GC has
+  // already reset for lost ones. A replica with a gap counts there only after its repair, which needs a segment.
+  Task<> verify_copies_while_blocked() {
+    while (true) {
+      co_await runtime.sleep_for(kCopyVerificationInterval);
+      if (phase == pb::RANGE_STATE_CLOSING || !rebuild_guard.is_epoch_recorded() ||
+          !services.targets.can_place_segment(pb::ZONE_CLASS_CHECKPOINT))
+        co_await copy_verifier.verify_copies(root_store.get_root(), state.get_segments());
+      co_await copy_verifier.scrub_copies(root_store.get_root(), state.get_segments());
+    }
   }
 
   void advance_phase(pb::RangeState next) {
@@ -165,6 +202,7 @@ Task<> Range::recover_and_serve(TaskScope* scope) {
   scope->spawn(parts_->checkpointer.write_due_checkpoints());
   scope->spawn(parts_->rebuild_guard.record_epoch(parts_->runtime));
   scope->spawn(verify_excused_replicas(parts_->services, parts_->root_store));
+  scope->spawn(parts_->verify_copies_while_blocked());
   scope->spawn(parts_->root_store.follow_cluster_version());
   if (parts_->config.serve_quotas) scope->spawn(parts_->config.serve_quotas(*this));
   parts_->checkpointer.request_checkpoint();
@@ -277,8 +315,8 @@ pb::RangeReport Range::make_report() const {
   for (const pb::ExcusedReplica& excused : get_root().excused_replicas()) {
     if (excused.committed_lsn() > 0) *report.add_discarded_writes() = excused;
   }
-  report.set_awaits_zones(parts_->phase == pb::RANGE_STATE_CLOSING || !is_epoch_recorded() ||
-                          !parts_->services.targets.can_place_segment(pb::ZONE_CLASS_CHECKPOINT));
+  report.set_has_verified_copies(parts_->copy_verifier.has_verified_copies());
+  report.set_scrub_id(parts_->copy_verifier.get_scrub_id());
   const Duration stall_duration = std::max(parts_->log.get_stall_duration(), parts_->log_space.get_stall_duration());
   report.set_stalled_ms(stall_duration / 1ms);
   if (stall_duration > 250ms) report.set_stall_reason(parts_->log.get_stall_reason());

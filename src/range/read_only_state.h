@@ -31,6 +31,12 @@ class ReadOnlyState {
   // Whether loading `tail` would give the same state.
   bool matches_tail(std::span<const RecoveredRecord> tail) const;
 
+  // Returns the LSN of the undecided record, or of its group's end, from which `tail` no longer refers to any of the
+  // segments; 0 if none is needed for that. Call it instead of load_state(). It loads the whole index.
+  // Errors: kConflict, if the whole tail still refers to one; those of a read.
+  Task<Result<uint64_t>> find_freeing_lsn(pb::RangeRoot root, std::span<const RecoveredRecord> tail,
+                                          std::span<const SegmentId> segment_ids);
+
   CommittedState& get_state() { return state_; }
   // Returns the range's keys from `key` up to the next undecided one. Errors: kUnavailable, if `key` is undecided.
   Result<pb::KeyInterval> find_decided_interval(const std::string& key) const;

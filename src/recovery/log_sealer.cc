@@ -15,6 +15,10 @@ constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kMinOptionalWait = 100ms;
 constexpr Duration kMaxOptionalWait = 3s;
 
+Task<> wait_for_topology_change(ClusterView& view, uint64_t topology_version) {
+  while (view.get_topology_version() == topology_version) co_await view.get_change_condition().wait();
+}
+
 }  // namespace
 
 Task<std::vector<SealedSegment>> LogSealer::seal_segments(pb::RangeRoot root) {
@@ -73,7 +77,8 @@ std::vector<pb::Replica> LogSealer::list_awaited_replicas() const {
     const bool needs_gone_replica = std::ranges::none_of(std::views::iota(0, kReplicaCount), may_answer);
     for (int index = 0; index < kReplicaCount; ++index) {
       const pb::Replica& replica = segment.listing.segment().replicas(index);
-      const bool is_awaited = needs_gone_replica ? !segment.summaries[index] : may_answer(index);
+      const auto& summary = segment.summaries[index];
+      const bool is_awaited = needs_gone_replica ? !summary || summary->rolled_back() : may_answer(index);
       if (is_awaited && std::ranges::count(replicas, replica.drive_id(), &pb::Replica::drive_id) == 0)
         replicas.push_back(replica);
     }
@@ -87,11 +92,14 @@ Task<> LogSealer::seal_replica(SealedSegment* segment, int replica_index, uint64
   request.set_seal(true);
   request.set_min_lsn(min_lsn);
   while (true) {
+    const uint64_t topology_version = services_.view.get_topology_version();
     auto summary = co_await fetch_summary(services_.targets, request, kRequestTimeout);
     evidence_changed_.notify_all();
     if (summary) {
-      segment->summaries[replica_index] = *std::move(summary);
-      co_return;
+      if (!segment->summaries[replica_index].emplace(*std::move(summary)).rolled_back()) co_return;
+      // The target may restart with the drive's original.
+      co_await wait_for_topology_change(services_.view, topology_version);
+      continue;
     }
     const uint64_t detail = has_error(summary, ErrorCode::kUnavailable) ? summary.error().detail : 0;
     Absence& reported = reported_absences_[request.replica().drive_id()] = Absence::kSilent;
@@ -106,8 +114,7 @@ Task<> LogSealer::follow_cluster_map() {
   while (true) {
     for (SealedSegment& segment : segments_) update_absences(segment);
     evidence_changed_.notify_all();
-    const uint64_t version = services_.view.get_topology_version();
-    while (services_.view.get_topology_version() == version) co_await services_.view.get_change_condition().wait();
+    co_await wait_for_topology_change(services_.view, services_.view.get_topology_version());
   }
 }
 

@@ -2,13 +2,11 @@
 
 #include <fmt/ranges.h>
 
-#include <algorithm>
+#include <map>
 #include <set>
-#include <utility>
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "format/redundancy_scheme.h"
 #include "recovery/excused_replicas.h"
 #include "recovery/record_rewriter.h"
 #include "recovery/restore_check.h"
@@ -19,6 +17,38 @@ namespace {
 
 constexpr Duration kRetryInterval = 200ms;
 constexpr size_t kMaxNamedTargetCount = 8;
+
+bool has_all_summaries(const SealedSegment& segment) {
+  return std::ranges::all_of(segment.summaries, [](const auto& summary) { return summary.has_value(); });
+}
+
+// Returns the replicas that have listed records of a segment whose other replicas have not all answered.
+std::vector<pb::Replica> list_remaining_replicas(std::span<const SealedSegment> segments) {
+  std::vector<pb::Replica> replicas;
+  for (const SealedSegment& segment : segments) {
+    if (has_all_summaries(segment)) continue;
+    for (int index = 0; index < kReplicaCount; ++index) {
+      const auto& summary = segment.summaries[index];
+      if (summary && !summary->records().empty()) replicas.push_back(segment.listing.segment().replicas(index));
+    }
+  }
+  return replicas;
+}
+
+// Whether each record of `tail` in such a segment has a replica with an intact zone header.
+bool has_intact_headers(const Recovery::Tail& tail, const CopyVerifier& verifier) {
+  std::map<SegmentId, std::vector<pb::Replica>> remaining_replicas;
+  for (const SealedSegment& segment : tail.sealed_segments) {
+    if (!has_all_summaries(segment))
+      remaining_replicas[segment.listing.segment().segment_id()] = list_remaining_replicas({&segment, 1});
+  }
+  return std::ranges::all_of(tail.records, [&](const RecoveredRecord& record) {
+    const auto remaining = remaining_replicas.find(record.location.segment_id);
+    return remaining == remaining_replicas.end() ||
+           std::ranges::any_of(record.rewrite_sources.empty() ? remaining->second : record.rewrite_sources,
+                               std::bind_front(&CopyVerifier::has_intact_header, &verifier));
+  });
+}
 
 }  // namespace
 
@@ -59,7 +89,8 @@ Task<> Recovery::release_tail(Tail tail) const {
 }
 
 void Recovery::fill_report(pb::RangeReport& report) const {
-  report.set_awaits_zones(blocked_topology_version_ == services_.view.get_topology_version());
+  report.set_has_verified_copies(copy_verifier_.has_verified_copies());
+  report.set_scrub_id(copy_verifier_.get_scrub_id());
   for (pb::Replica& replica : sealer_.list_awaited_replicas()) *report.add_awaited_replicas() = std::move(replica);
   for (const uint32_t target_id : unchecked_target_ids_) report.add_awaited_replicas()->set_target_id(target_id);
   std::set<std::string> names;
@@ -82,7 +113,6 @@ void Recovery::fill_report(pb::RangeReport& report) const {
 }
 
 Task<Result<Recovery::Tail>> Recovery::try_recover_tail(TaskScope& checkpoint_scope, uint64_t manifest_lsn) {
-  const uint64_t topology_version = services_.view.get_topology_version();
   std::vector<SealedSegment> segments = co_await sealer_.seal_segments(root_store_.get_root());
   ZS_PROBE("recovery.sealed");
   // Version 0.1.0 stored records in the root if it had no zones for their rewrite.
@@ -103,39 +133,52 @@ Task<Result<Recovery::Tail>> Recovery::try_recover_tail(TaskScope& checkpoint_sc
   }
   const Result<void> rewritten = co_await rewrite_tail(tail, checkpoint_scope);
   if (rewritten) co_return tail;
-  ZS_CO_TRY(co_await keep_last_repairs(tail));
-  blocked_topology_version_ = topology_version;
+  co_await copy_verifier_.verify_copies(root_store_.get_root(), predict_segment_table(tail));
+  if (copy_verifier_.needs_scrub() &&
+      co_await copy_verifier_.scrub_tail_replicas(list_remaining_replicas(tail.sealed_segments)) &&
+      has_intact_headers(tail, copy_verifier_)) {
+    const SegmentMap table = predict_segment_table(tail);
+    co_await copy_verifier_.scrub_copies(root_store_.get_root(), table,
+                                         std::bind_front(&Recovery::confirm_assumptions, this, std::cref(tail)));
+  }
   co_return std::unexpected(rewritten.error());
 }
 
-// A later recovery could drop an undecided repair whose new replica has become its segment's last copy. The root's
-// bound prevents that. Requires: the checkpoint is loaded.
-Task<Result<void>> Recovery::keep_last_repairs(const Tail& tail) {
-  const auto is_last_repair = [&](const pb::Segment& repaired) {
-    const auto previous = table_.find(repaired.segment_id());
-    if (previous == table_.end() || previous->second.replica_version() >= repaired.replica_version()) return false;
-    const RedundancyScheme scheme(previous->second);
-    RedundancyScheme::CopyCounter readable(scheme);
-    int lost_count = 0;
-    for (const pb::Replica& replica : previous->second.replicas()) {
-      const ReplicaState state = services_.view.get_replica_state(replica);
-      if (is_readable(state)) readable.add_replica(replica.member_index());
-      if (state == ReplicaState::kLost) ++lost_count;
-    }
-    return readable.get_copy_count() == 0 && lost_count > 1;
-  };
+// If the segments were released, the record that freed them has committed. If a drive has rolled back instead, a later
+// recovery could drop that record, and need a segment whose last copy was erased. The root's bound suits both cases.
+// It likewise keeps the record of a repair that has supplied a segment's last copy.
+Task<Result<void>> Recovery::confirm_assumptions(const Tail& tail, const CopyVerifier::Assumptions& assumptions) {
   uint64_t lsn = 0;
+  if (!assumptions.released_ids.empty()) {
+    ZS_CO_ASSIGN(lsn, co_await find_freeing_lsn_(tail.records, assumptions.released_ids));
+  }
+  const auto is_repaired = [&](const pb::Segment& segment) {
+    return assumptions.repaired_ids.contains(segment.segment_id());
+  };
   bool has_repair_in_group = false;
   for (size_t index = 0; index < tail.records.size(); ++index) {
-    const RecoveredRecord& recovered = tail.records[index];
-    has_repair_in_group |=
-        !recovered.is_committed && std::ranges::any_of(recovered.record.put_segments(), is_last_repair);
-    if (!recovered.record.continues() && std::exchange(has_repair_in_group, false))
-      lsn = root_store_.get_root().checkpoint_lsn() + index + 1;
+    const pb::LogRecord& record = tail.records[index].record;
+    has_repair_in_group |= std::ranges::any_of(record.put_segments(), is_repaired);
+    if (!record.continues() && std::exchange(has_repair_in_group, false))
+      lsn = std::max(lsn, root_store_.get_root().checkpoint_lsn() + index + 1);
   }
   if (lsn <= root_store_.get_root().committed_lsn()) co_return {};
-  ZS_PROBE("recovery.last_repair_kept");
+  ZS_PROBE("recovery.freeing_record_kept");
   co_return co_await root_store_.update_root([lsn](pb::RangeRoot& root) { root.set_committed_lsn(lsn); });
+}
+
+// The tail's own records need no entry, because their summaries have just been read. Requires: the checkpoint is
+// loaded.
+SegmentMap Recovery::predict_segment_table(const Tail& tail) const {
+  SegmentMap segments = table_;
+  for (const RecoveredRecord& recovered : tail.records) {
+    for (const pb::Segment& segment : recovered.record.put_segments()) {
+      pb::Segment& entry = segments[segment.segment_id()];
+      entry = entry.replicas().empty() ? segment : predict_table_entry(entry, segment, recovered.is_committed);
+    }
+    for (const SegmentId segment_id : recovered.record.released_segments()) segments.erase(segment_id);
+  }
+  return segments;
 }
 
 // If the free zones do not suffice, it proceeds in steps. Each replaces segments in the root by the copies made so far,

@@ -1,14 +1,13 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 #include <string>
 
 #include "protocol/range.pb.h"
+#include "recovery/copy_verifier.h"
 #include "recovery/log_sealer.h"
 #include "recovery/recovery_plan.h"
 #include "segment/root_store.h"
-#include "segment/segment_allocator.h"
 
 namespace zonestore {
 
@@ -26,14 +25,20 @@ class Recovery {
   // Is called before each rewrite that is unlikely to succeed. The earlier owners are then fenced, the records include
   // every committed one, and the root lists their segments.
   using BlockedTailHandler = std::function<Task<>(std::span<const RecoveredRecord>)>;
+  // See ReadOnlyState::find_freeing_lsn().
+  using FreeingLsnSearch =
+      std::function<Task<Result<uint64_t>>(std::span<const RecoveredRecord>, std::span<const SegmentId>)>;
 
   Recovery(SegmentServices& services, SegmentAllocator& allocator, RootStore& root_store, const SegmentMap& table,
-           BlockedTailHandler on_blocked)
+           BlockedTailHandler on_blocked, CopyVerifier::ReferenceCheck may_be_referenced,
+           FreeingLsnSearch find_freeing_lsn)
       : services_(services),
         allocator_(allocator),
         root_store_(root_store),
         table_(table),
-        on_blocked_(std::move(on_blocked)) {}
+        on_blocked_(std::move(on_blocked)),
+        find_freeing_lsn_(std::move(find_freeing_lsn)),
+        copy_verifier_(services, std::move(may_be_referenced)) {}
 
   // Returns the records after the checkpoint, each with three copies. Meanwhile it calls `load_checkpoint`, which fills
   // the constructor's `table`. Retries both until they succeed or ownership is lost.
@@ -50,7 +55,8 @@ class Recovery {
   Task<Result<void>> rewrite_tail(Tail& tail, TaskScope& checkpoint_scope);
   std::vector<RecoveredRecord*> plan_next_segment_rewrite(Tail& tail) const;
   std::vector<SegmentId> take_superseded_segments(Tail& tail, bool includes_checkpointed) const;
-  Task<Result<void>> keep_last_repairs(const Tail& tail);
+  SegmentMap predict_segment_table(const Tail& tail) const;
+  Task<Result<void>> confirm_assumptions(const Tail& tail, const CopyVerifier::Assumptions& assumptions);
   Task<> wait_to_retry(Error error);
 
   SegmentServices& services_;
@@ -58,10 +64,11 @@ class Recovery {
   RootStore& root_store_;
   const SegmentMap& table_;
   BlockedTailHandler on_blocked_;
+  FreeingLsnSearch find_freeing_lsn_;
   LogSealer sealer_{services_};
-  std::optional<uint64_t> blocked_topology_version_;  // In which it has read the log, and could not rewrite it.
-  std::vector<uint32_t> unchecked_target_ids_;        // Those for which the restore check waits.
-  std::vector<uint32_t> failed_targets_;              // The destinations of failed rewrites, latest first.
+  CopyVerifier copy_verifier_;
+  std::vector<uint32_t> unchecked_target_ids_;  // Those for which the restore check waits.
+  std::vector<uint32_t> failed_targets_;        // The destinations of failed rewrites, latest first.
   Duration copy_timeout_ = 1s;
   bool has_failed_rewrite_ = false;
   bool is_borrowing_ = false;  // A rewrite got no zone of ZONE_CLASS_OVERFLOW.

@@ -10,7 +10,10 @@ WitnessStrength get_witness_strength(const SealedSegment& segment) {
   int failed_count = 0;
   int gone_count = 0;
   for (int index = 0; index < kReplicaCount; ++index) {
-    if (const auto& summary = segment.summaries[index]) {
+    const auto& summary = segment.summaries[index];
+    if (summary && summary->rolled_back()) {
+      ++gone_count;
+    } else if (summary) {
       ++reply_count;
       if (!summary->damaged()) ++undamaged_count;
     } else if (segment.absences[index] == Absence::kFailed) {

@@ -45,7 +45,8 @@ enum class WitnessStrength : uint8_t {
   kComplete,
 };
 
-// No passage of time makes restarted replicas sufficient.
+// No passage of time makes restarted replicas sufficient. A summary of a readmitted drive counts as the stale drive
+// did.
 WitnessStrength get_witness_strength(const SealedSegment& segment);
 
 }  // namespace zonestore

@@ -15,6 +15,8 @@ struct SegmentServices {
   TargetMonitor& targets;
   Placement& placement;
   RecordReader& reader;
+  uint64_t scrub_id = 0;  // See pb::Directives.
+  bool is_scrub_shallow = false;
 };
 
 }  // namespace zonestore

@@ -17,6 +17,7 @@ namespace {
 
 constexpr int kMaxBootIdCount = 16;
 constexpr int kMaxRebuildIdCount = 16;
+constexpr int kMaxDisplacedContentsCount = 4;
 
 uint64_t find_lowest_log_epoch(const DriveInventory& inventory) {
   uint64_t epoch = UINT64_MAX;
@@ -44,6 +45,14 @@ class Admission {
       if (record_.target_list.version() != 0 && !has_target(record_.target_list, node_.node_id))
         record_.generations.set_unlisted_cluster_revision(record_.cluster_revision);
       state_.unlisted_cluster_revision = record_.generations.unlisted_cluster_revision();
+      for (DriveCandidate& candidate : candidates_) {
+        if (!classifier_.is_displaced(candidate)) continue;
+        ZS_PROBE("target.displaced_drive_returned");
+        log_info("drive={} serves again: it was current before a readmission", candidate.store->get_name());
+        candidate.classification = DriveClassification::kReadmitted;
+        candidate.store->mark_displaced();
+        list_unknown_drive(*candidate.store);
+      }
       ZS_CO_ASSIGN(state_.replacements_revision, co_await register_replacements());
       ZS_CO_TRY(co_await admit_drives());
     } else {
@@ -73,12 +82,7 @@ class Admission {
     if (!is_eligible || !classifier_.can_be_readmitted(*candidate)) co_return {};
     candidate->classification = DriveClassification::kReadmitted;
     store.mark_rolled_back(candidate->inventory.replica_zones);
-    // Until repair has replaced the contents that it lacks, a rebuild must count those as an absent drive.
-    if (state_.absent_drive_ids.contains(store.get_drive_id())) {
-      add_target_drive(kUnknownDriveId, 0);
-      pb::DriveMembership& membership = *store.get_superblock_log().get_next_superblock().mutable_membership();
-      membership.add_target_drives()->set_drive_id(kUnknownDriveId);
-    }
+    if (state_.absent_drive_ids.contains(store.get_drive_id())) list_unknown_drive(store);
     ZS_CO_TRY(co_await add_drives());
     if (state_.absent_drive_ids.erase(store.get_drive_id()) > 0) state_.absent_drive_ids.insert(kUnknownDriveId);
     co_return {};
@@ -241,6 +245,14 @@ class Admission {
     target_drives_[drive_id] = std::max(target_drives_[drive_id], generation);
   }
 
+  // Until repair has replaced the contents that a readmitted drive lacks, a rebuild must count those as an absent
+  // drive.
+  void list_unknown_drive(DriveStore& store) {
+    add_target_drive(kUnknownDriveId, 0);
+    pb::DriveMembership& membership = *store.get_superblock_log().get_next_superblock().mutable_membership();
+    membership.add_target_drives()->set_drive_id(kUnknownDriveId);
+  }
+
   Task<Result<void>> halt_cluster_if_needed() {
     if (classifier_.get_halt_reason().empty() || record_.has_halt_key) co_return {};
     ZS_CO_TRY(co_await coordinator_.commit_transaction(
@@ -328,10 +340,21 @@ class Admission {
     });
   }
 
-  void list_accepted_drive(DriveStore& store) {
+  void list_accepted_drive(const DriveCandidate& candidate) {
+    DriveStore& store = *candidate.store;
     const pb::Superblock& superblock = store.get_superblock_log().get_superblock();
+    pb::DriveGenerations::Drive previous;
+    if (const auto entry = record_.find_listed_drive(store.get_drive_id()); entry != record_.generations.drives().end())
+      previous = *entry;
     record_.unlist_drive(store.get_drive_id());
     pb::DriveGenerations::Drive& listed = record_.get_listed_drive(store.get_drive_id());
+    auto& displaced = *listed.mutable_displaced_contents() = previous.displaced_contents();
+    if (candidate.classification == DriveClassification::kReadmitted && previous.is_stale()) {
+      if (displaced.size() >= kMaxDisplacedContentsCount) displaced.erase(displaced.begin());
+      pb::DriveGenerations::Contents& contents = *displaced.Add();
+      contents.set_generation(previous.generation());
+      contents.set_min_write_count(previous.min_write_count());
+    }
     listed.set_generation(superblock.generation());
     listed.set_rebuild_id(get_last_rebuild_id(superblock));
     listed.set_attached_drive_count(attached_drive_count_);
@@ -383,8 +406,8 @@ class Admission {
         !rehearsal.empty() && is_feature_enabled(record_.announced_version, Feature::kRehearsals) &&
         !absl::c_linear_search(membership.rehearsals(), rehearsal))
       membership.add_rehearsals(rehearsal);
-    if (superblock.unidentified_loss() != pb::REPLICA_LOSS_NONE &&
-        !absl::c_linear_search(superblock.boot_ids_after_loss(), context_.boot_id)) {
+    // Also without a loss, for mark_displaced().
+    if (!absl::c_linear_search(superblock.boot_ids_after_loss(), context_.boot_id)) {
       auto& boot_ids = *superblock.mutable_boot_ids_after_loss();
       if (boot_ids.size() >= kMaxBootIdCount) boot_ids.erase(boot_ids.begin());
       boot_ids.Add(context_.boot_id);
@@ -417,7 +440,7 @@ class Admission {
 
   Task<Result<int64_t>> commit_record() {
     for (const DriveCandidate& candidate : candidates_) {
-      if (candidate.is_accepted()) list_accepted_drive(*candidate.store);
+      if (candidate.is_accepted()) list_accepted_drive(candidate);
     }
     return coordinator_.commit_transaction(
         {.comparisons = {{record_.key, record_.revision}, {kClusterKey, record_.cluster_revision}, {kHaltKey, 0}},

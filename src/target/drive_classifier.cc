@@ -73,6 +73,15 @@ DriveClassification DriveClassifier::classify_drive(const DriveCandidate& candid
   return DriveClassification::kCurrent;
 }
 
+bool DriveClassifier::is_displaced(const DriveCandidate& candidate) const {
+  if (candidate.classification != DriveClassification::kStale || !can_be_readmitted(candidate)) return false;
+  const pb::Superblock& superblock = candidate.inventory.superblock;
+  const auto listed = record_.find_listed_drive(candidate.store->get_drive_id());
+  return std::ranges::any_of(listed->displaced_contents(), [&](const pb::DriveGenerations::Contents& contents) {
+    return superblock.generation() == contents.generation() && superblock.write_count() >= contents.min_write_count();
+  });
+}
+
 bool DriveClassifier::is_excluded_by_rebuild(const DriveCandidate& candidate) const {
   return has_other_history(candidate.inventory.superblock) || has_omitted_log(candidate);
 }
@@ -167,9 +176,10 @@ void DriveClassifier::apply_classification(DriveCandidate& candidate, DriveClass
     store.refuse_drive(pb::DRIVE_STATE_WITHHELD);
   } else if (classification == DriveClassification::kStale) {
     ZS_PROBE("target.stale_drive");
-    log_warning("drive={} is stale at generation={} write_count={}; it is erased once no segment needs it",
-                store.get_name(), candidate.inventory.superblock.generation(),
-                candidate.inventory.superblock.write_count());
+    log_warning(
+        "drive={} is stale at generation={} write_count={}; it serves again after the repair, or once its zones are "
+        "needed",
+        store.get_name(), candidate.inventory.superblock.generation(), candidate.inventory.superblock.write_count());
     store.refuse_drive(pb::DRIVE_STATE_STALE);
     list_stale_drive(candidate);
   } else if (classification == DriveClassification::kWaiting) {

@@ -72,6 +72,8 @@ class DriveClassifier {
   bool can_be_readmitted(const DriveCandidate& candidate) const {
     return !is_ahead(candidate.inventory.superblock) && !is_excluded_by_rebuild(candidate);
   }
+  // Whether a drive is stale only because an old copy of it was readmitted in its place.
+  bool is_displaced(const DriveCandidate& candidate) const;
   // Also refuses a drive that must not serve, and marks a stale one in the AdmissionRecord.
   void apply_classification(DriveCandidate& candidate, DriveClassification classification);
   // Empty unless an applied classification shows that etcd is older than the drives.

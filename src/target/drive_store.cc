@@ -46,14 +46,25 @@ Task<Result<void>> DriveStore::format_drive(uint64_t cluster_id) {
 }
 
 void DriveStore::mark_rolled_back(const std::map<ZoneId, pb::ZoneHeader>& replica_zones) {
+  mark_displaced();
   pb::Superblock& superblock = superblock_log_.get_next_superblock();
-  superblock.set_unidentified_loss(pb::REPLICA_LOSS_DAMAGE);
   superblock.clear_boot_ids_after_loss();
   for (const auto& [zone_id, header] : replica_zones) {
     if (scheduler_.get_drive().get_zone_info(zone_id).is_active())
       superblock.add_damaged_replica_ids(header.replica().replica_id());
   }
   std::ranges::sort(*superblock.mutable_damaged_replica_ids());
+}
+
+void DriveStore::mark_displaced() {
+  pb::Superblock& superblock = superblock_log_.get_next_superblock();
+  superblock.set_is_rolled_back(true);
+  superblock.set_unidentified_loss(pb::REPLICA_LOSS_DAMAGE);
+}
+
+bool DriveStore::may_have_rolled_back(uint64_t boot_id) const {
+  return superblock_log_.get_superblock().is_rolled_back() &&
+         get_replica_loss(/*replica_id=*/0, boot_id) != pb::REPLICA_LOSS_NONE;
 }
 
 Task<> DriveStore::start_serving(std::map<ZoneId, pb::ZoneHeader> replica_zones) {
@@ -322,6 +333,20 @@ Task<Result<void>> DriveStore::reset_replica(std::shared_ptr<StoredReplica> repl
   context_.metrics.zone_resets.Increment();
   ZS_PROBE("target.zone_reset");
   co_return co_await allocator_.release_zone(replica->zone->get_zone_id());
+}
+
+Task<Result<void>> DriveStore::rewrite_metadata(uint64_t scrub_id) {
+  const Semaphore::Permit permit = co_await metadata_mutex_.acquire();
+  if (metadata_scrub_id_ == scrub_id) co_return {};
+  Result<void> result = co_await scheduler_.repair_metadata();
+  if (result) result = co_await superblock_log_.rewrite_superblock();
+  if (result) {
+    metadata_scrub_id_ = scrub_id;
+  } else if (std::exchange(failed_scrub_id_, scrub_id) != scrub_id) {
+    log_warning("cannot rewrite the metadata of drive={}, so its replicas permit no erasure of a stale drive: {}",
+                get_name(), result.error().message);
+  }
+  co_return result;
 }
 
 Task<> DriveStore::inspect_zones(std::vector<std::shared_ptr<ReplicaZone>> zones) {

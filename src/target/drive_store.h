@@ -25,6 +25,8 @@ struct StoredReplica {
   bool is_standby = false;               // It is unsealed, and has never had a reservation.
   std::vector<uint64_t> copied_digests;  // What that CopyReplica has answered.
   TimePoint last_append_time;
+  uint64_t scrub_id = 0;  // The position of ScrubReplica.
+  uint32_t scrubbed_record_limit = 0;
   uint32_t in_flight_append_count = 0;
   Condition append_ended;
   Semaphore zone_mutex{1};  // Held while the zone is opened, finished or reset.
@@ -53,6 +55,10 @@ class DriveStore {
   // For a stale drive. The next superblock says that any missing replica may have existed, and that those in the active
   // `replica_zones` may have had more records. The drive then proves nothing by what it lacks.
   void mark_rolled_back(const std::map<ZoneId, pb::ZoneHeader>& replica_zones);
+  // Like that, for contents that were current until a readmission displaced them. They lack only the later replicas.
+  void mark_displaced();
+  // Whether one of those marks applies to the replicas that the boot `boot_id` allocated.
+  bool may_have_rolled_back(uint64_t boot_id) const;
   // Makes the drive healthy. The replicas of `replica_zones` are sealed, and are inspected in the background.
   Task<> start_serving(std::map<ZoneId, pb::ZoneHeader> replica_zones);
   // `state` is stale, foreign or withheld.
@@ -92,6 +98,8 @@ class DriveStore {
   // Seals every written replica, and returns when each has its footer, so that the next start scans no zone.
   Task<> finish_open_replicas();
   Task<Result<void>> reset_replica(std::shared_ptr<StoredReplica> replica);
+  // Once per `scrub_id`, replaces what the next start needs besides the replicas' zones, in case it is damaged.
+  Task<Result<void>> rewrite_metadata(uint64_t scrub_id);
   // Bounds the memory of the copies to this drive. A stalled drive therefore delays no copy to another.
   Semaphore& get_copy_batch_slots() { return copy_batch_slots_; }
 
@@ -128,6 +136,9 @@ class DriveStore {
   uint32_t standby_count_ = 0;
   uint32_t finishing_zone_count_ = 0;
   uint64_t in_flight_append_bytes_ = 0;
+  uint64_t metadata_scrub_id_ = 0;
+  uint64_t failed_scrub_id_ = 0;  // Of the last logged error of rewrite_metadata().
+  Semaphore metadata_mutex_{1};
   Semaphore copy_batch_slots_{8};
   Semaphore scan_slots_{3};  // For the zones that were active before the restart. Three scans saturate a drive.
   TaskScope scope_;

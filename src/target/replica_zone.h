@@ -53,6 +53,11 @@ class ReplicaZone {
                                                                        uint32_t record_count);
   // Omits the records that are no longer intact, and is then marked as damaged. Requires: no append is in flight.
   Task<Result<std::shared_ptr<const ZoneSummary>>> get_verified_summary();
+  // Makes the next lookups read the footer and the offset pages from the drive.
+  void evict_cached_footer() {
+    cached_summary_.evict_value();
+    cached_offsets_.evict_value();
+  }
   // Returns no value if the lookup needs find_record(), which may read from the drive.
   std::optional<RecordSpan> find_cached_record(uint32_t record_number);
   Task<Result<RecordSpan>> find_record(uint32_t record_number, IoPriority priority);
@@ -68,6 +73,8 @@ class ReplicaZone {
   // The header or a record may be unreadable.
   bool has_damaged_data() const;
   bool is_offline() const;
+  // The footer or an offset page is corrupt, as after a torn append. A scan of the records replaces them.
+  bool has_damaged_footer() const { return has_damaged_footer_; }
   // Whether a record below the record limit is missing. It is known once the summary has been read, as the scrubber
   // does.
   bool has_gap() const { return has_gap_; }
@@ -113,7 +120,7 @@ class ReplicaZone {
   ZoneId zone_id_;
   ZoneFormat format_;
   bool is_damaged_ = false;
-  bool has_damaged_footer_ = false;  // Or an offset page, as after a torn append. A scan of the records replaces them.
+  bool has_damaged_footer_ = false;
   bool has_gap_ = false;
   bool is_removed_ = false;
 

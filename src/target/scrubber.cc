@@ -110,6 +110,34 @@ double compute_scrub_rate(const TargetConfig& config, const DriveGeometry& geome
                   static_cast<double>(geometry.get_capacity_bytes()) / to_seconds(config.max_scrub_duration));
 }
 
+Task<Result<pb::ScrubReplicaResponse>> continue_scrub(std::shared_ptr<StoredReplica> replica, uint64_t scrub_id) {
+  constexpr int kBatchesPerRequest = 8;
+  const std::shared_ptr<ReplicaZone> zone = replica->zone;
+  if (std::exchange(replica->scrub_id, scrub_id) != scrub_id) {
+    replica->scrubbed_record_limit = 0;
+    zone->evict_cached_footer();
+  }
+  uint32_t next_record_number = replica->scrubbed_record_limit;
+  const Result<void> header = co_await verify_header(zone);
+  if (!header && !zone->has_damaged_data()) co_return std::unexpected(header.error());
+  ZS_CO_ASSIGN(const auto summary, co_await zone->get_summary(IoPriority::kBackground));
+  const auto is_complete = [&] {
+    return zone->has_damaged_data() || next_record_number >= summary->get_record_limit();
+  };
+  for (int batch_index = 0; batch_index < kBatchesPerRequest && !is_complete(); ++batch_index) {
+    const Result<uint64_t> size = co_await verify_batch(zone, *summary, &next_record_number);
+    if (!size && !zone->has_damaged_data()) co_return std::unexpected(size.error());
+    replica->scrub_id = scrub_id;
+    replica->scrubbed_record_limit = next_record_number;
+  }
+  pb::ScrubReplicaResponse response;
+  response.set_is_complete(is_complete());
+  response.set_damaged(zone->has_damaged_data());
+  response.set_has_damaged_footer(zone->has_damaged_footer());
+  response.set_has_damaged_header(!header);
+  co_return response;
+}
+
 Task<> scrub_drive(TargetContext& context, DriveStore& store) {
   for (Duration delay = std::min(kMaxFirstPassDelay, context.config.scrub_interval);;
        delay = context.config.scrub_interval) {

@@ -12,4 +12,7 @@ double compute_scrub_rate(const TargetConfig& config, const DriveGeometry& geome
 // starts the next pass at once, because the drive probably has more.
 Task<> scrub_drive(TargetContext& context, DriveStore& store);
 
+// Executes one pb::ScrubReplicaRequest, without pacing. Requires: the replica has a zone.
+Task<Result<pb::ScrubReplicaResponse>> continue_scrub(std::shared_ptr<StoredReplica> replica, uint64_t scrub_id);
+
 }  // namespace zonestore

@@ -84,10 +84,30 @@ Task<Result<void>> SuperblockLog::write_superblock() {
   }
   ZS_CO_TRY(co_await scheduler_.flush_writes());
   stored_ = superblock;
+  has_replica_header_ = false;
   for (const ZoneId obsolete_zone_id : std::exchange(obsolete_zone_ids_, {})) {
     ZS_CO_TRY(co_await allocator_.release_zone(obsolete_zone_id));
   }
   co_return {};
+}
+
+Task<Result<void>> SuperblockLog::rewrite_superblock() {
+  Semaphore::Permit permit = co_await write_mutex_.acquire();
+  if (zone_id_) {
+    const ZoneId zone_id = *zone_id_;
+    const Result<Buffer> bytes = co_await scheduler_.read_from_zone(zone_id, 0, kMaxZoneHeaderSize, IoPriority::kRead);
+    if (!bytes && bytes.error().code != ErrorCode::kZoneOffline) co_return std::unexpected(bytes.error());
+    const Result<pb::ZoneHeader> header = decode_zone_header(bytes ? bytes->view() : "");
+    if (header && header->has_replica()) {
+      has_replica_header_ = true;
+      co_await abandon_zone(zone_id);
+    }
+  }
+  permit.reset();
+  const Result<void> written = co_await write_superblock();
+  // A full drive may get a free zone only after the erasure of a stale drive.
+  if (has_error(written, ErrorCode::kNoSpace) && !has_replica_header_) co_return {};
+  co_return written;
 }
 
 Task<> SuperblockLog::abandon_zone(ZoneId zone_id) {

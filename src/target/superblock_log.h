@@ -39,6 +39,8 @@ class SuperblockLog {
 
   // Increments the write count. After an error the previous version remains valid. Overlapping calls take turns.
   Task<Result<void>> write_superblock();
+  // Also replaces a zone that the next mount would skip. Otherwise, the lack of a free zone is not an error.
+  Task<Result<void>> rewrite_superblock();
 
  private:
   Task<> abandon_zone(ZoneId zone_id);
@@ -53,6 +55,7 @@ class SuperblockLog {
   Semaphore write_mutex_{1};
   std::optional<ZoneId> zone_id_;
   uint32_t zone_cluster_version_ = 0;  // In the header of `zone_id_`.
+  bool has_replica_header_ = false;    // In the zone of `stored_`, after a misdirected write.
   std::vector<ZoneId> obsolete_zone_ids_;
   std::map<ZoneId, uint64_t> offline_replica_ids_;
 };

@@ -8,7 +8,11 @@ class DriveReadmissionTest : public RebuildTest {
  protected:
   using Images = std::map<Node*, SimulatedMedia::Snapshot>;
 
-  DriveReadmissionTest() : RebuildTest({.target_count = 3, .failure_domain_count = 3, .geometry{128, 256 << 10}}) {}
+  explicit DriveReadmissionTest(size_t target_count = 3)
+      : RebuildTest({.target_count = target_count,
+                     .failure_domain_count = target_count,
+                     .geometry{128, 256 << 10},
+                     .controller{.restart_grace_period = 10min}}) {}
 
   // The restart makes each image stale.
   Images take_images(size_t target_count) {
@@ -26,7 +30,7 @@ class DriveReadmissionTest : public RebuildTest {
   Images restore_images(const Images& images) {
     Images previous;
     for (const auto& [target, image] : images) {
-      target->process.crash_process();
+      if (target->process.is_running()) target->process.crash_process();
       SimulatedMedia& drive = target->drives.front();
       previous.emplace(target, drive.take_snapshot());
       durability.replace_drive(drive, [&] { drive.restore_snapshot(image); });
@@ -99,6 +103,85 @@ TEST_F(DriveReadmissionTest, RebuildCountsAReadmittedDriveAsMissingUntilItsRepai
   lose_coordinator();
   options.declares_loss = false;
   expect_rebuild();
+  expect_complete_trip();
+}
+
+// Old copies are readmitted, and the other drives fail before the repair.
+class DisplacedOriginalTest : public DriveReadmissionTest {
+ protected:
+  // Returns the originals. The gateways are stopped, so that no repair begins.
+  Images readmit_old_copies(size_t target_count) {
+    append_chunks(1);
+    const Images copies = take_images(target_count);
+    append_chunks(3);
+    simulator.run_for(2s);
+    Images originals = restore_images(copies);
+    run_until_probe("target.stale_drive_readmitted", [](Process&) {});
+    for (Node* gateway : gateways) gateway->process.pause_process();
+    simulator.run_for(1s);
+    for (Node* gateway : gateways) gateway->process.crash_process();
+    for (Node* target : std::span(targets).first(target_count))
+      EXPECT_EQ(target->get_reported_state(target->drives.front()), pb::DRIVE_STATE_HEALTHY);
+    return originals;
+  }
+
+  const std::vector<Node*> gateways = cluster.get_nodes(Role::kGateway);
+};
+
+TEST_F(DisplacedOriginalTest, ServesAgainAfterTheOtherReplicasAreLost) {
+  const Images originals = readmit_old_copies(1);
+  for (Node* target : std::span(targets).subspan(1)) destroy_target(*target);
+  restore_images(originals);
+  simulator.run_for(5s);
+  for (Node* target : std::span(targets).subspan(1))
+    ASSERT_TRUE(run_task(cluster.get_admin_client().declare_lost(target->process.get_name())));
+  start_nodes(gateways);
+  expect_complete_trip();
+}
+
+TEST_F(DisplacedOriginalTest, RecoveryWaitsForItIfTheThirdReplicaIsDamaged) {
+  constexpr uint64_t kZoneHeaderOffset = 30;
+  const Images originals = readmit_old_copies(2);
+  targets[2]->process.crash_process();
+  SimulatedMedia& drive = targets[2]->drives.front();
+  for (ZoneId zone_id = 0; zone_id < drive.get_zone_table().get_geometry().zone_count; ++zone_id) {
+    if (drive.get_zone_table().get_written_bytes(zone_id) < 2 * kChunkSize) continue;
+    durability.declare_zone_damaged(drive, zone_id);
+    EXPECT_TRUE(drive.corrupt_byte(zone_id, kZoneHeaderOffset));
+  }
+  targets[2]->process.start_process();
+  start_nodes(gateways);
+  simulator.run_for(30s);
+  EXPECT_NE(run_task(client.get_object(trip)).outcome, Outcome::kSucceeded);
+  restore_images(originals);
+  expect_complete_trip();
+}
+
+class OldCopiesBeforeTheLogTest : public DriveReadmissionTest {
+ protected:
+  OldCopiesBeforeTheLogTest() : DriveReadmissionTest(/*target_count=*/5) {}
+};
+
+// The other two targets have the checkpoint and the end of the log, so the recovery lacks only a third domain.
+TEST_F(OldCopiesBeforeTheLogTest, BlockedRecoveryPermitsNoReadmission) {
+  Images copies = take_images(5);
+  append_chunks(3);
+  const std::vector<Node*> holders = locate_trip();
+  std::erase_if(copies, [&](const auto& entry) { return std::ranges::count(holders, entry.first) == 0; });
+  holders[0]->process.crash_process();
+  // The next owner's standbys avoid the first holder.
+  Process& first_owner = get_gateway(/*is_owner=*/true).process;
+  first_owner.crash_process();
+  simulator.run_for(5s);
+  first_owner.start_process();
+  simulator.run_for(60s);
+  ASSERT_THAT(locate_trip(), testing::UnorderedElementsAreArray(holders));
+  put_object("rewritten", 1);
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  const Images originals = restore_images(copies);
+  simulator.run_for(30s);
+  for (Node* target : holders) EXPECT_EQ(target->get_reported_state(target->drives.front()), pb::DRIVE_STATE_STALE);
+  restore_images(originals);
   expect_complete_trip();
 }
 

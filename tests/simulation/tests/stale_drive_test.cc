@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/runner/coordinator_loss.h"
 #include "simulation/tests/scenario_fixture.h"
 
@@ -7,11 +9,14 @@ namespace {
 // Of four targets, one is destroyed and one returns with a stale drive, so no write commits until that serves.
 class StaleDriveTest : public ScenarioTest {
  protected:
-  explicit StaleDriveTest(uint32_t target_count = 4)
-      : ScenarioTest({.target_count = target_count,
+  explicit StaleDriveTest(uint32_t target_count = 4, uint32_t cluster_version = kMaxClusterVersion,
+                          Duration scrub_interval = ClusterConfig().target.scrub_interval)
+      : ScenarioTest({.cluster_version = cluster_version,
+                      .target_count = target_count,
                       .failure_domain_count = 4,
                       .controller{.restart_grace_period = 10min},
-                      .gateway{.chunk_cache_bytes = 0, .maintenance{.gc_free_fraction = 8}}}) {
+                      .gateway{.chunk_cache_bytes = 0, .maintenance{.gc_free_fraction = 8}},
+                      .target{.scrub_interval = scrub_interval}}) {
     // A restart increments the drive's generation, which exposes the earlier image as stale.
     for (Node* target : cluster.get_nodes(Role::kTarget)) {
       target->process.crash_process();
@@ -35,20 +40,27 @@ class StaleDriveTest : public ScenarioTest {
     simulator.on_probe = nullptr;
   }
 
+  static void expect_stale_drive(const Node& target) {
+    EXPECT_EQ(target.get_reported_state(target.drives.front()), pb::DRIVE_STATE_STALE);
+  }
+
   // The trip's last copy is in the image of `target`. GC may have moved the trip since, and it is then unreadable.
   void expect_trip_on_drive(const Node& target) {
-    if (run_task(client.get_object(trip, {}, {})).observation.bytes.size() == trip_size) return;
+    const CallOptions options{.gateway = &get_gateway(/*is_owner=*/true)};
+    if (run_task(client.get_object(trip, {}, options)).observation.bytes.size() == trip_size) return;
     const SimulatedMedia::Snapshot& image = images.at(&target);
     int checked_zone_count = 0;
+    std::vector<ZoneId> changed_zone_ids;
     for (ZoneId zone_id = 0; zone_id < image.zones.size(); ++zone_id) {
       if (image.table.get_written_bytes(zone_id) < kChunkSize) continue;
       ++checked_zone_count;
       const auto& writes = target.drives.front().get_state().zones[zone_id].writes;
       const auto& image_writes = image.zones[zone_id].writes;
-      ASSERT_GE(writes.size(), image_writes.size()) << "zone_id=" << zone_id;
-      for (size_t index = 0; index < image_writes.size(); ++index)
-        EXPECT_TRUE(writes[index].data.view() == image_writes[index].data.view()) << "zone_id=" << zone_id;
+      const auto get_bytes = [](const auto& write) { return write.data.view(); };
+      if (std::ranges::mismatch(image_writes, writes, {}, get_bytes, get_bytes).in1 != image_writes.end())
+        changed_zone_ids.push_back(zone_id);
     }
+    EXPECT_THAT(changed_zone_ids, testing::IsEmpty());
     EXPECT_GT(checked_zone_count, 0);
   }
 
@@ -178,8 +190,20 @@ TEST_F(StaleDriveTest, ReadmittedDriveSuppliesTheLastIntactCopy) {
   expect_complete_trip();
 }
 
-// The parameter is whether the owner gateway fails with the targets.
-class StaleDriveOwnerTest : public StaleDriveTest, public testing::WithParamInterface<bool> {};
+// The parameters are whether the owner gateway fails with the targets, and the cluster version.
+class StaleDriveOwnerTest : public StaleDriveTest, public testing::WithParamInterface<std::tuple<bool, uint32_t>> {
+ protected:
+  StaleDriveOwnerTest() : StaleDriveTest(/*target_count=*/4, get_cluster_version()) {}
+
+  static uint32_t get_cluster_version() { return std::get<1>(GetParam()); }
+
+  void crash_owner_if_selected() {
+    if (std::get<0>(GetParam())) get_gateway(/*is_owner=*/true).process.crash_process();
+  }
+};
+
+auto list_cluster_versions() { return testing::Values(kMinClusterVersion, kMaxClusterVersion); }
+auto list_owner_parameters() { return testing::Combine(testing::Bool(), list_cluster_versions()); }
 
 // After its target's restart, a replica with a gap is reported as damaged.
 TEST_P(StaleDriveOwnerTest, GapsOfFailedAppendsDoNotPreventErasure) {
@@ -205,13 +229,13 @@ TEST_P(StaleDriveOwnerTest, GapsOfFailedAppendsDoNotPreventErasure) {
   for (Node* target : holders) target->process.crash_process();
   holders[0]->process.start_process();
   simulator.run_for(10s);  // The scrubber finds the gap.
-  if (GetParam()) get_gateway(/*is_owner=*/true).process.crash_process();
+  crash_owner_if_selected();
   fail_targets(*holders[1], *holders[2]);
   ASSERT_TRUE(run_task(cluster.get_admin_client().declare_lost(holders[1]->process.get_name())));
   expect_deletion_within(10s);
 }
 
-INSTANTIATE_TEST_SUITE_P(OwnerFails, StaleDriveOwnerTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(OwnerFails, StaleDriveOwnerTest, list_owner_parameters());
 
 class UndiscoveredDamageTest : public StaleDriveOwnerTest {
  protected:
@@ -226,9 +250,10 @@ class UndiscoveredDamageTest : public StaleDriveOwnerTest {
       durability.declare_zone_damaged(drive, zone_id);
       EXPECT_TRUE(drive.corrupt_byte(zone_id, damaged_offset));
     }
-    if (GetParam()) get_gateway(/*is_owner=*/true).process.crash_process();
+    crash_owner_if_selected();
     fail_targets(*holders[1], *holders[2]);
     expect_no_erasure_within(90s);
+    if (get_cluster_version() == kMinClusterVersion) expect_stale_drive(*holders[2]);
   }
 };
 
@@ -255,7 +280,7 @@ TEST_P(UndiscoveredDamageTest, InAZoneHeaderBeforeTheCheckpointPreventsErasure) 
   expect_stale_drive_kept(kZoneHeaderOffset);
 }
 
-INSTANTIATE_TEST_SUITE_P(OwnerFails, UndiscoveredDamageTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(OwnerFails, UndiscoveredDamageTest, list_owner_parameters());
 
 class TornFooterTest : public UndiscoveredDamageTest {
  protected:
@@ -280,7 +305,7 @@ class TornFooterTest : public UndiscoveredDamageTest {
 TEST_P(TornFooterTest, IntactRecordsPermitErasure) {
   tear_footer_of_trip();
   const std::vector<Node*> holders = locate_trip();
-  if (GetParam()) get_gateway(/*is_owner=*/true).process.crash_process();
+  crash_owner_if_selected();
   fail_targets(*holders[1], *holders[2]);
   run_until_probe("target.replica_damaged", [](Process&) {});
   simulator.run_for(10s);
@@ -294,16 +319,16 @@ TEST_P(TornFooterTest, DamagedRecordPreventsErasure) {
   expect_stale_drive_kept();
 }
 
-INSTANTIATE_TEST_SUITE_P(OwnerFails, TornFooterTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(OwnerFails, TornFooterTest, list_owner_parameters());
 
 class UndetectedRollbackTest : public StaleDriveOwnerTest {
  protected:
   void expect_stale_drive_kept(const std::vector<Node*>& holders) {
-    if (GetParam()) get_gateway(/*is_owner=*/true).process.crash_process();
+    crash_owner_if_selected();
     fail_all_holders(holders);
     expect_no_erasure_within(90s);
     ASSERT_EQ(holders[0]->get_reported_state(holders[0]->drives.front()), pb::DRIVE_STATE_HEALTHY);
-    expect_trip_on_drive(*holders[2]);
+    expect_stale_drive(*holders[2]);
   }
 };
 
@@ -323,7 +348,67 @@ TEST_P(UndetectedRollbackTest, AbsentReplicaInTheTailDoesNotPermitErasure) {
   expect_stale_drive_kept(holders);
 }
 
-INSTANTIATE_TEST_SUITE_P(OwnerFails, UndetectedRollbackTest, testing::Bool());
+// A recovery whose rewrite fails resets dead zones.
+TEST_F(StaleDriveTest, BlockedRecoveryKeepsADeadZoneThatHasTheLastCopy) {
+  const std::vector<Node*> holders = write_trip_after_recent_images();
+  simulator.run_for(60s);
+  put_object("latest", 1);
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  fail_all_holders(holders);
+  DriveFaults& faults = holders[2]->drives.front().get_faults();
+  faults.append_failure_probability = 0.5;
+  simulator.run_for(30s);
+  faults = {};
+  simulator.run_for(30s);
+  expect_trip_on_drive(*holders[2]);
+}
+
+INSTANTIATE_TEST_SUITE_P(OwnerFails, UndetectedRollbackTest, list_owner_parameters());
+
+// The parameter is the cluster version.
+class DeadZoneTest : public StaleDriveTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  DeadZoneTest() : StaleDriveTest(/*target_count=*/4, GetParam(), /*scrub_interval=*/24h) {}
+};
+
+// GC has moved the trip since the image. Of its new replicas, one is destroyed, and one has damage that nothing has
+// read.
+TEST_P(DeadZoneTest, LastIntactCopyIsKept) {
+  put_object("filler", 4 * kChunkSize);
+  append_chunks(1);
+  const std::vector<Node*> old_holders = locate_trip();
+  for (Node* target : old_holders) {
+    target->process.crash_process();
+    images.at(target) = target->drives.front().take_snapshot();
+    target->process.start_process();
+    simulator.run_for(3s);
+  }
+  EXPECT_EQ(delete_object("filler").outcome, Outcome::kSucceeded);
+  run_until_probe("gc.release_committed", [](Process&) {});
+  simulator.run_for(60s);
+  std::vector<Node*> holders = locate_trip();
+  std::iter_swap(std::ranges::find_first_of(holders, old_holders), holders.begin() + 2);
+  SimulatedMedia& drive = holders[0]->drives.front();
+  for (ZoneId zone_id = 0; zone_id < drive.get_zone_table().get_geometry().zone_count; ++zone_id) {
+    if (drive.get_zone_table().get_written_bytes(zone_id) < kChunkSize) continue;
+    durability.declare_zone_damaged(drive, zone_id);
+    EXPECT_TRUE(drive.corrupt_byte(zone_id, kChunkSize / 2));
+  }
+  // The recovery needs a third domain, and the drive is slow, so no repair reads the damage before the first resets.
+  put_object("rewritten", 1);
+  drive.get_faults().min_latency = drive.get_faults().max_latency = 200ms;
+  get_gateway(/*is_owner=*/true).process.crash_process();
+  fail_targets(*holders[1], *holders[2]);
+  simulator.run_for(90s);
+  if (GetParam() == kMinClusterVersion) {
+    expect_trip_on_drive(*holders[2]);
+  } else {
+    // An expected failure: journal/stale-drive-readmission.md#what-remains
+    EXPECT_NONFATAL_FAILURE(expect_trip_on_drive(*holders[2]), "changed_zone_ids");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(ClusterVersions, DeadZoneTest, list_cluster_versions());
 
 class UndecidedDeleteTest : public StaleDriveTest {
  protected:
@@ -375,8 +460,7 @@ class UndecidedDeleteTest : public StaleDriveTest {
     EXPECT_FALSE(run_task(client.execute_request(trip, deletion, {&owner, 100ms})).is_definite());
     owner.process.crash_process();
     fail_all_holders(holders);
-    stale_target = holders[2];
-    expect_readmission(*stale_target);
+    expect_readmission(*holders[2]);
     return witness;
   }
 
@@ -390,13 +474,11 @@ class UndecidedDeleteTest : public StaleDriveTest {
     simulator.run_for(10s);
     return run_task(client.get_object(trip, {}, {.gateway = &next_owner}));
   }
-
-  Node* stale_target = nullptr;
 };
 
-TEST_F(UndecidedDeleteTest, LastCopyRemainsUnlessTheDeleteIsKept) {
+TEST_F(UndecidedDeleteTest, RecoveryKeepsTheDeleteThatPermittedAReadmission) {
   const Response response = read_trip_after_failover(readmit_drive_during_delete());
-  if (!response.has_error(ErrorCode::kNoSuchKey)) expect_trip_on_drive(*stale_target);
+  EXPECT_TRUE(response.has_error(ErrorCode::kNoSuchKey)) << response.error.value_or(Error()).message;
 }
 
 // The parameter is whether the partitioned target restarts before the rebuild, as the runbook demands.

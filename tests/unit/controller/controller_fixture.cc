@@ -56,7 +56,9 @@ ControllerFixture::ControllerFixture() {
 
 void ControllerFixture::start_cluster(Shape shape) {
   shape_ = shape;
-  ASSERT_TRUE(runtime_.run_task(create_cluster(runtime_, coordinator_)));
+  const uint64_t cluster_id = runtime_.generate_random() | 1;
+  ASSERT_TRUE(runtime_.run_task(coordinator_.commit_transaction(
+      make_cluster_creation(cluster_id, runtime_.generate_random(), {.number = shape.cluster_version}))));
   for (int index = 0; index < shape.controller_count; ++index) start_controller(fmt::format("controller-{}", index));
   for (int index = 0; index < shape.target_count; ++index) start_target(fmt::format("target-{}", index));
   for (int index = 0; index < shape.gateway_count; ++index) start_gateway(fmt::format("gateway-{}", index));

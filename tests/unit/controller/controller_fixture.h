@@ -28,6 +28,7 @@ class ControllerFixture : public testing::Test {
     int controller_count = 1;
     int range_count = 0;  // 0 leaves etcd empty.
     uint64_t thread_memory_limit_bytes = 0;
+    uint32_t cluster_version = kMaxClusterVersion;
   };
 
   ControllerFixture();

@@ -93,6 +93,8 @@ pb::RangeReport FakeGateway::make_range_report(Range& range) {
   report.set_under_replicated_segments(workload_.under_replicated_segments);
   report.set_single_copy_segments(workload_.single_copy_segments);
   report.set_lacks_repair_zones(workload_.lacks_repair_zones);
+  report.set_no_intact_copy_segments(workload_.no_intact_copy_segments);
+  report.set_scrub_id(membership_.get_directives().scrub_id());
   report.set_draining_segments(workload_.draining_segments);
   if (stall_start_time) {
     report.set_stalled_ms((now - std::max(*stall_start_time, range.open_time)) / 1ms);

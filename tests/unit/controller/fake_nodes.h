@@ -22,6 +22,7 @@ struct FakeWorkload {
   uint64_t missing_bytes = 0;
   uint32_t under_replicated_segments = 0;
   uint32_t single_copy_segments = 0;
+  uint32_t no_intact_copy_segments = 0;
   bool lacks_repair_zones = false;
   uint32_t draining_segments = 0;
   std::optional<uint64_t> topology_version;

@@ -1,3 +1,6 @@
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
+
 #include "unit/target/target_fixture.h"
 
 namespace zonestore {
@@ -232,6 +235,96 @@ TEST_F(DamageTest, CorruptFooterDoesNotCountAsUnreadableDataInAnyBoot) {
   corrupt_payload(replica, 1);
   runtime.run_for(config.scrub_interval);
   EXPECT_FALSE(report_zones(0).entries(0).has_only_gap());
+}
+
+// A running target keeps in memory some of what its next start reads from the drive.
+class RequestedScrubTest : public TargetFixture {
+ protected:
+  RequestedScrubTest() { config.max_page_entry_count = 1; }  // The summary of two records is then cached.
+
+  void SetUp() override {
+    TargetFixture::SetUp();
+    replica = create_replica(0, {0, 1});
+    ASSERT_THAT(seal_replica(replica), is_successful());
+    runtime.run_for(2min);
+  }
+
+  pb::ScrubReplicaResponse scrub_replica(uint64_t scrub_id = 1) {
+    pb::ScrubReplicaRequest request;
+    *request.mutable_replica() = replica;
+    request.set_scrub_id(scrub_id);
+    return call_target(0, kScrubReplica, request).value();
+  }
+
+  pb::Replica replica;
+};
+
+TEST_F(RequestedScrubTest, FindsACorruptZoneHeader) {
+  ASSERT_TRUE(media[0][0].corrupt_byte(locate_zone(replica).zone_id, 30));
+  EXPECT_TRUE(scrub_replica().damaged());
+}
+
+TEST_F(RequestedScrubTest, FindsTheHeaderOfAnotherZone) {
+  const ZoneId other_zone_id = locate_zone(create_replica(0, {0})).zone_id;
+  SimulatedMedia::Snapshot image = media[0][0].take_snapshot();
+  image.zones.at(locate_zone(replica).zone_id).writes.front().data = image.zones.at(other_zone_id).writes.front().data;
+  media[0][0].restore_snapshot(std::move(image));
+  EXPECT_TRUE(scrub_replica().damaged());
+}
+
+TEST_F(RequestedScrubTest, ReadsAFooterWhoseSummaryIsCached) {
+  const ZoneId zone_id = locate_zone(replica).zone_id;
+  ASSERT_TRUE(media[0][0].corrupt_byte(zone_id, media[0][0].get_zone_table().get_written_bytes(zone_id) - 512));
+  EXPECT_TRUE(scrub_replica().has_damaged_footer());
+}
+
+TEST_F(RequestedScrubTest, ReplacesACorruptSuperblock) {
+  const ZoneId zone_id = locate_zone({}).zone_id;
+  for (uint64_t offset = 0; media[0][0].corrupt_byte(zone_id, offset);) offset += geometry.block_size;
+  EXPECT_FALSE(scrub_replica().damaged());
+  start_target(0);
+  ASSERT_EQ(get_drive_report(0).state(), pb::DRIVE_STATE_HEALTHY);
+  EXPECT_EQ(read_presences(replica, 2), "PP");
+}
+
+TEST_F(RequestedScrubTest, ReplacesASuperblockZoneWithTheHeaderOfAReplica) {
+  SimulatedMedia::Snapshot image = media[0][0].take_snapshot();
+  image.zones.at(locate_zone({}).zone_id).writes.front().data =
+      image.zones.at(locate_zone(replica).zone_id).writes.front().data;
+  media[0][0].restore_snapshot(std::move(image));
+  EXPECT_FALSE(scrub_replica().damaged());
+  start_target(0);
+  ASSERT_EQ(get_drive_report(0).state(), pb::DRIVE_STATE_HEALTHY);
+  EXPECT_EQ(read_presences(replica, 2), "PP");
+}
+
+TEST_F(RequestedScrubTest, ReplicaDoesNotCountUntilASuperblockIsWritten) {
+  media[0][0].get_faults().append_failure_probability = 1;
+  EXPECT_TRUE(scrub_replica().has_damaged_header());
+  EXPECT_TRUE(scrub_replica().damaged());
+  media[0][0].get_faults() = {};
+  EXPECT_FALSE(scrub_replica().damaged());
+}
+
+TEST_F(RequestedScrubTest, LogsAFailedMetadataRewriteOncePerScrub) {
+  const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_st>(/*n_items=*/100);
+  const std::shared_ptr<spdlog::logger> previous_logger = spdlog::default_logger();
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("test", sink));
+  media[0][0].get_faults().append_failure_probability = 1;
+  scrub_replica();
+  scrub_replica();
+  spdlog::set_default_logger(previous_logger);
+  EXPECT_THAT(sink->last_formatted(),
+              testing::Contains(testing::HasSubstr("cannot rewrite the metadata of drive=drive")).Times(1));
+}
+
+TEST_F(RequestedScrubTest, ReplicaCountsOnADriveWithoutAZoneForTheSuperblock) {
+  for (ZoneId zone_id = 0; zone_id < geometry.zone_count; ++zone_id) {
+    if (media[0][0].get_zone_table().get_zone_info(zone_id).state == ZoneState::kEmpty)
+      media[0][0].force_zone_state(zone_id, ZoneState::kOffline);
+  }
+  for (uint64_t scrub_id = 1; scrub_id * geometry.block_size < geometry.zone_capacity_bytes; ++scrub_id)
+    ASSERT_FALSE(scrub_replica(scrub_id).damaged());
 }
 
 // The parameter is the block size.
