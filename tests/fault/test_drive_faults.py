@@ -27,7 +27,7 @@ def wait_until_repaired(cluster, target):
     wait_until(is_repaired, f"the replicas of {target} are replaced", timeout_s=120)
 
 
-@pytest.mark.parametrize("drive_count", [1, 2])
+@pytest.mark.parametrize(("drive_count", "replication"), [(1, "relay"), (2, "relay"), (2, "direct")])
 def test_wiped_drives(cluster, drive_count):
     with run_scenario(cluster) as scenario:
         target, *others = scenario.get_witness_targets()
@@ -39,7 +39,9 @@ def test_wiped_drives(cluster, drive_count):
         kill_nodes(cluster, others)
 
 
-@pytest.mark.parametrize("stop_for_snapshot", [crash_nodes, pause_nodes])
+@pytest.mark.parametrize(
+    ("stop_for_snapshot", "replication"), [(crash_nodes, "relay"), (pause_nodes, "relay"), (pause_nodes, "direct")]
+)
 def test_rolled_back_drives(cluster, tmp_path, stop_for_snapshot):
     with run_scenario(cluster) as scenario:
         target, *others = scenario.get_witness_targets()
@@ -71,6 +73,7 @@ def test_foreign_drives_are_neither_used_nor_erased(cluster, start_cluster):
     assert path.read_bytes() == foreign_bytes
 
 
+@pytest.mark.parametrize("replication", ["relay", "direct"])
 def test_corrupted_drives_of_two_targets(cluster):
     with run_scenario(cluster) as scenario:
         targets = scenario.get_witness_targets()[:2]

@@ -36,7 +36,9 @@ def list_unreachable_names(cluster):
     return [node["name"] for node in cluster.get_status()["nodes"] if node["state"] == "unreachable"]
 
 
-@pytest.mark.parametrize("direction", ["both", "outbound", "inbound"])
+@pytest.mark.parametrize(
+    ("direction", "replication"), [("both", "relay"), ("outbound", "relay"), ("inbound", "relay"), ("both", "direct")]
+)
 def test_isolated_gateway(cluster, direction):
     with run_scenario(cluster):
         gateway = find_busiest_gateway(cluster)
@@ -64,7 +66,7 @@ def try_put_object(client):
     return None
 
 
-@pytest.mark.parametrize("one_way", [False, True])
+@pytest.mark.parametrize(("one_way", "replication"), [(False, "relay"), (True, "relay"), (True, "direct")])
 def test_owner_whose_link_drops_large_packets(cluster, one_way):
     """Without load, because a large write that the owner received directly would stall and reveal the fault."""
     owner, client = create_forwarding_client(cluster)
@@ -127,7 +129,7 @@ def test_gateway_that_cannot_reach_one_role(cluster, role):
             time.sleep(PARTITION_DURATION_S)
 
 
-@pytest.mark.parametrize("one_way", [False, True])
+@pytest.mark.parametrize(("one_way", "replication"), [(False, "relay"), (True, "relay"), (False, "direct")])
 def test_two_isolated_targets(cluster, one_way):
     with run_scenario(cluster) as scenario:
         targets = scenario.get_witness_targets()[:2]

@@ -4,6 +4,7 @@ All nodes use the loopback interface of a private network namespace. Each runs w
 copies to the connections that the node opens. The listening port identifies the other end.
 """
 
+import collections
 import contextlib
 import ctypes
 import itertools
@@ -46,16 +47,27 @@ class PartitionableCluster(Cluster):
         """`condition` is an nftables expression that selects the packets to drop."""
         listeners = re.findall(r":(\d+) .*pid=(\d+),", run_command("ss", "-Hltnp"))
         names = {node["pid"]: node["name"] for node in self.list_nodes()}
+        ports = collections.defaultdict(list)
+        for port, pid in listeners:
+            ports[names.get(int(pid))].append(port)
+        group_ids = {name: self.get_group_id(name) for name in {*sources, *destinations}}
         links = set(itertools.product(sources, destinations))
         if not one_way:
             links |= set(itertools.product(destinations, sources))
-        rules = []
-        for (source, destination), (port, pid) in itertools.product(links, listeners):
-            if names.get(int(pid)) == destination:
-                rules.append(f"ct mark {self.get_group_id(source)} tcp dport {port}")
-            if names.get(int(pid)) == source:
-                rules.append(f"ct mark {self.get_group_id(destination)} tcp sport {port}")
-        run_command("nft", ";".join(f"add rule inet faults drops {rule} {condition} counter drop" for rule in rules))
+        connections = {
+            "dport": [f"{group_ids[client]} . {port}" for client, server in links for port in ports[server]],
+            "sport": [f"{group_ids[client]} . {port}" for server, client in links for port in ports[server]],
+        }
+        # An argument is limited to 128 KiB, which the links of a large cluster exceed.
+        rules_path = Path(self.directory, "partition.nft")
+        rules_path.write_text(
+            "".join(
+                f"add rule inet faults drops ct mark . tcp {field} {{ {', '.join(pairs)} }} {condition} counter drop\n"
+                for field, pairs in connections.items()
+                if pairs
+            )
+        )
+        run_command("nft", "--file", rules_path)
         try:
             yield
             counters = run_command("nft", "list chain inet faults drops")
