@@ -7,20 +7,19 @@
 #include "format/zone.pb.h"
 #include "format/zone_header.h"
 #include "rebuild/cluster_selection.h"
-#include "simulation/tests/rebuild_fixture.h"
+#include "simulation/tests/drive_identity_fixture.h"
 #include "target/target_node.h"
 
 namespace zonestore::simulation {
 namespace {
 
-using Image = SimulatedMedia::Snapshot;
 using testing::AllOf;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
 
 // Returns a drive of target0 that has a log record of another cluster, with an epoch above those of the test.
-Image create_foreign_image() {
+SimulatedMedia::Snapshot create_foreign_image() {
   TestHarness other(~get_scenario_seed(), {.gateway_count = 1, .target_count = 3, .failure_domain_count = 3},
                     TraceLevel::kNone);
   for (int count = 0; count < 4; ++count) {
@@ -31,83 +30,6 @@ Image create_foreign_image() {
   }
   return other.cluster.get_nodes(Role::kTarget).front()->drives.front().take_snapshot();
 }
-
-class DriveIdentityTest : public RebuildTest {
- protected:
-  explicit DriveIdentityTest(size_t target_count = 6, size_t drive_count = 1)
-      : RebuildTest({.target_count = target_count, .failure_domain_count = target_count, .drive_count = drive_count}) {
-    options.target_timeout = 5s;
-    append_chunks(3);
-  }
-
-  // Stops the target, exchanges the contents of its last drive, and returns the previous ones.
-  Image exchange_drive(Node& target, std::optional<Image> image = {}) {
-    target.process.crash_process();
-    SimulatedMedia& drive = target.drives.back();
-    Image previous = drive.take_snapshot();
-    durability.replace_drive(drive, [&] { image ? drive.restore_snapshot(*std::move(image)) : drive.wipe_content(); });
-    return previous;
-  }
-
-  // The same, and then it starts the target.
-  Image restart_with_drive(Node& target, std::optional<Image> image = {}) {
-    Image previous = exchange_drive(target, std::move(image));
-    restart_target(target);
-    return previous;
-  }
-
-  void restart_target(Node& target) {
-    target.process.crash_process();
-    target.process.start_process();
-    simulator.run_for(3s);
-  }
-
-  // Like lose_coordinator(), but `change_drives` runs while every node is stopped.
-  void lose_coordinator_and(const std::function<void()>& change_drives, CoordinatorStore::Snapshot snapshot = {},
-                            bool starts_gateways = true) {
-    for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
-    change_drives();
-    replace_coordinator(cluster, std::move(snapshot));
-    for (Node& node : cluster.get_nodes()) {
-      if (starts_gateways || node.role != Role::kGateway) node.process.start_process();
-    }
-    simulator.run_for(5s);
-  }
-
-  std::string expect_refusal() {
-    const Result<RebuildReport> report = command.run_command(options);
-    EXPECT_TRUE(has_error(report, ErrorCode::kInvalidArgument));
-    return report ? "" : report.error().message;
-  }
-
-  void expect_healthy_cluster() {
-    simulator.run_for(5s);
-    run_task(wait_for_redundancy(120s));
-    EXPECT_EQ(read_value(kHaltKey), "");
-    for (const Node* target : targets) {
-      for (const SimulatedMedia& drive : target->drives)
-        EXPECT_EQ(target->get_reported_state(drive), pb::DRIVE_STATE_HEALTHY) << target->process.get_name();
-    }
-    expect_complete_trip();
-    append_chunks(1);
-  }
-
-  static bool has_contents(const Node& target, const Image& image) {
-    return target.drives.back().get_state().completed_sequence == image.completed_sequence;
-  }
-
-  const std::vector<Node*> targets = cluster.get_nodes(Role::kTarget);
-};
-
-class ThreeTargetIdentityTest : public DriveIdentityTest {
- protected:
-  ThreeTargetIdentityTest() : DriveIdentityTest(/*target_count=*/3) {}
-};
-
-class TwoDriveIdentityTest : public DriveIdentityTest {
- protected:
-  TwoDriveIdentityTest() : DriveIdentityTest(/*target_count=*/3, /*drive_count=*/2) {}
-};
 
 class ForeignDriveTest : public DriveIdentityTest {
  protected:
@@ -240,68 +162,6 @@ TEST_F(TwoDriveIdentityTest, AddedDrivesAreNotWithheldAfterRepairedLosses) {
   expect_healthy_cluster();
 }
 
-class RemovedDriveTest : public TwoDriveIdentityTest {
- protected:
-  pb::ClusterStatus::Drive fetch_last_drive(const Node& target) {
-    const pb::ClusterStatus status = run_task(admin.get_status()).value();
-    return std::ranges::find(status.nodes(), target.process.get_name(), &pb::ClusterStatus::Node::name)->drives(1);
-  }
-
-  void remove_last_drive(const Node& target) {
-    const uint64_t drive_id = fetch_last_drive(target).drive_id();
-    ASSERT_TRUE(run_task(admin.drain_node(target.process.get_name(), drive_id)));
-    run_task(retry_until_success("remove a drive", 120s, [&]() -> Task<Problem> {
-      const Result<void> removed = co_await admin.remove_node(target.process.get_name(), drive_id);
-      co_return removed ? Problem() : removed.error().message;
-    }));
-    simulator.run_for(2s);
-  }
-
-  AdminClient& admin = cluster.get_admin_client();
-};
-
-TEST_F(RemovedDriveTest, IsNotMissingInARebuild) {
-  for (const Node* target : targets) remove_last_drive(*target);
-  lose_coordinator_and([&] {
-    targets[0]->attached_drive_count = 1;
-    targets[1]->drives.back().get_faults().is_failed = true;
-    exchange_drive(*targets[2]);
-  });
-  expect_rebuild();
-  expect_complete_trip();
-}
-
-TEST_F(RemovedDriveTest, IsNotMissingInARebuildFromASnapshot) {
-  remove_last_drive(*targets[0]);
-  const CoordinatorStore::Snapshot snapshot = cluster.get_coordinator_store().get_snapshot();
-  restart_target(*targets[1]);
-  lose_coordinator_and([&] { targets[0]->attached_drive_count = 1; }, snapshot);
-  expect_rebuild();
-  expect_complete_trip();
-}
-
-TEST_F(RemovedDriveTest, IsMissingOnceItsRemovalIsUndone) {
-  remove_last_drive(*targets[0]);
-  ASSERT_TRUE(run_task(admin.undrain_node("target0", fetch_last_drive(*targets[0]).drive_id())));
-  simulator.run_for(2s);
-  lose_coordinator_and([&] { exchange_drive(*targets[0]); });
-  EXPECT_THAT(expect_refusal(), HasSubstr("target0 in rack0"));
-}
-
-TEST_F(RemovedDriveTest, WithoutAnIdHidesNoLaterFailure) {
-  const auto restart_with_failure = [&](bool is_failed) {
-    targets[0]->drives.back().get_faults().is_failed = is_failed;
-    restart_target(*targets[0]);
-  };
-  restart_with_failure(true);
-  ASSERT_EQ(fetch_last_drive(*targets[0]).drive_id(), 0);
-  remove_last_drive(*targets[0]);
-  EXPECT_EQ(fetch_last_drive(*targets[0]).state(), "removed");
-  restart_with_failure(false);
-  restart_with_failure(true);
-  EXPECT_EQ(fetch_last_drive(*targets[0]).state(), "failed");
-}
-
 TEST_F(TwoDriveIdentityTest, OldCopyIsStaleWithoutEtcd) {
   const Image copy = targets[0]->drives.back().take_snapshot();
   restart_target(*targets[0]);
@@ -343,40 +203,6 @@ TEST_F(ThreeTargetIdentityTest, RebuildRefusesALeftoverFileInAMountPoint) {
   EXPECT_THAT(expect_refusal(), AllOf(HasSubstr("target1"), HasSubstr("target2")));
 
   for (size_t index = 0; index < targets.size(); ++index) restart_with_drive(*targets[index], disks[index]);
-  expect_rebuild();
-  expect_healthy_cluster();
-}
-
-// The parameter is whether the rehearsal restores a snapshot, with which the targets mount before the halt.
-class RehearsalTest : public ThreeTargetIdentityTest, public testing::WithParamInterface<bool> {};
-
-INSTANTIATE_TEST_SUITE_P(RestoresSnapshot, RehearsalTest, testing::Bool());
-
-TEST_P(RehearsalTest, RebuildRefusesADriveFromARehearsal) {
-  std::vector<Image> originals;
-  CoordinatorStore::Snapshot original_coordinator;
-  lose_coordinator_and([&] {
-    original_coordinator = cluster.get_coordinator_store().get_snapshot();
-    for (Node* target : targets) originals.push_back(target->drives.back().take_snapshot());
-  });
-  if (GetParam()) lose_coordinator(original_coordinator);
-  options.halts_cluster = GetParam();
-  expect_rebuild();
-  simulator.run_for(5s);
-  expect_complete_trip();
-  std::optional<Image> rehearsed;
-  lose_coordinator_and(
-      [&] {
-        rehearsed = exchange_drive(*targets[0], originals[0]);
-        for (size_t index = 1; index < targets.size(); ++index) exchange_drive(*targets[index], originals[index]);
-      },
-      original_coordinator);
-  append_chunks(3);
-  lose_coordinator_and([&] { originals[0] = exchange_drive(*targets[0], rehearsed); });
-  options.ignores_missing_targets = true;
-  EXPECT_THAT(expect_refusal(), HasSubstr("drive_count=1 (drive0 of target0) served after"));
-
-  lose_coordinator_and([&] { exchange_drive(*targets[0], originals[0]); });
   expect_rebuild();
   expect_healthy_cluster();
 }
@@ -529,11 +355,6 @@ TEST_F(DriveIdentityTest, RefusalSaysHowToSupplyTheDomainsOfLostTargets) {
   EXPECT_THAT(expect_refusal(), HasSubstr("previous name and failure_domain"));
 }
 
-class FourTargetIdentityTest : public DriveIdentityTest {
- protected:
-  FourTargetIdentityTest() : DriveIdentityTest(/*target_count=*/4) {}
-};
-
 TEST_F(FourTargetIdentityTest, RebuildExceedsEpochsThatOnlyAnAbsentTargetHasWritten) {
   const std::vector<Node*> gateways = cluster.get_nodes(Role::kGateway);
   for (Node* gateway : gateways) gateway->process.crash_process();
@@ -559,32 +380,6 @@ TEST_F(FourTargetIdentityTest, RebuildExceedsEpochsThatOnlyAnAbsentTargetHasWrit
   options.accepts_old_drives = true;
   expect_rebuild();
   expect_complete_trip();
-}
-
-TEST_F(FourTargetIdentityTest, RehearsalCopyThatReturnsAfterARebuildIsForeign) {
-  std::map<Node*, Image> originals;
-  lose_coordinator_and([&] {
-    for (Node* target : targets) originals.emplace(target, target->drives.back().take_snapshot());
-  });
-  expect_rebuild();
-  simulator.run_for(5s);
-  lose_coordinator_and([&] {
-    for (Node* target : std::span(targets).subspan(1)) exchange_drive(*target, originals.at(target));
-  });
-  targets[0]->process.crash_process();
-  lose_coordinator();
-  options.declares_loss = true;
-  expect_rebuild();
-  restart_target(*targets[0]);
-  EXPECT_EQ(targets[0]->get_reported_state(targets[0]->drives[0]), pb::DRIVE_STATE_FOREIGN);
-  append_chunks(3);
-
-  restart_with_drive(*targets[0], originals.at(targets[0]));
-  lose_coordinator();
-  EXPECT_THAT(expect_refusal(), HasSubstr("drive_count=1 (drive0 of target0) did not"));
-  options.accepts_old_drives = true;
-  expect_rebuild();
-  expect_healthy_cluster();
 }
 
 TEST_F(ThreeTargetIdentityTest, DriveWithoutASuperblockCountsAsHavingMissedTheLastRebuild) {
