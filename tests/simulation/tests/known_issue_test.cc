@@ -25,6 +25,13 @@ class ThreeDomainKnownIssueTest : public ScenarioTest {
     }
   }
 
+  std::string describe_problems() {
+    const pb::ClusterStatus status = run_task(cluster.get_admin_client().get_status()).value();
+    std::string problems;
+    for (const auto& problem : status.problems()) problems += problem.code() + ": " + problem.description() + '\n';
+    return problems;
+  }
+
   std::vector<ObjectName> fill_cluster() {
     for (std::vector<ObjectName> names;;) {
       const ObjectName name{kMainBucket, std::to_string(simulator.get_random().draw_bits())};
@@ -78,9 +85,11 @@ TEST_F(ThreeDomainKnownIssueTest, FaultsWhileTheLogHoldsTheLastZoneStopDeletes) 
   wiped_target.process.start_process();
   EXPECT_EQ(retry_request(names.front(), RequestKind::kRead), "");
   const std::string delete_error = retry_request(names.front(), RequestKind::kDelete);
+  // An owner cannot refuse a delete that is in its log already, so only the status then has the reason.
+  const std::string reason = delete_error.contains("no reply") ? describe_problems() : delete_error;
   // Either the recovery or, after it, the log lacks a zone.
-  const char* expected_reason = delete_error.contains("log is stalled") ? "have free zones" : "has free_zone_count=0";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delete_error, ""), expected_reason);
+  const char* expected_reason = reason.contains("have free zones") ? "have free zones" : "has free_zone_count=0";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delete_error, "") << reason, expected_reason);
 }
 
 // journal/bugs/offline-zones-stop-deletes.md
@@ -96,9 +105,7 @@ TEST_F(ThreeDomainKnownIssueTest, OfflineZonesStopDeletesOnAFullCluster) {
   EXPECT_THAT(status.problems(),
               testing::Contains(testing::Property(&pb::ClusterStatus::Problem::remedy,
                                                   testing::HasSubstr("Add drives until three failure domains"))));
-  std::string problems;
-  for (const auto& problem : status.problems()) problems += problem.code() + ": " + problem.description() + '\n';
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_all_deleted) << problems,
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_all_deleted) << describe_problems(),
                           "fewer than three responsive failure domains have free zones");
 }
 
