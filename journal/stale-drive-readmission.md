@@ -1,5 +1,7 @@
 # A needed stale drive is readmitted, not erased
 
+The [last section](#the-evidence-returns) describes the final design. The earlier ones record its first version.
+
 ## Problem
 
 A stale drive served again only after its erasure. If writes needed its zones, that was safe only once another copy of every segment had been read,
@@ -105,3 +107,52 @@ By reading. Each case needs faults of all three drives of a segment, which the p
 - Three damaged summaries count as complete. If two come from readmitted drives, a recovery can drop the last records. 0.3.0 waited, although it had erased those drives.
 - Once a copy is readmitted, its original is stale. If the other two replicas are lost before the repair, the original keeps the data but does not serve. In 0.3.0 it served again.
 - A blocked recovery does not count unreadable segments, so it can still permit the readmission of three old copies of a segment that is not in its log.
+
+## The evidence returns
+
+**All five cases were real.** Each got a simulator test that failed. The third was a wrong answer: a trip of four acknowledged chunks was served with one.
+
+The first version's mistake was to treat a readmission as harmless because it erases nothing. It permits resets, and makes the original stale, so it needs evidence too.
+The slow part of 0.3.0's evidence was only the reading of every record. There are now three rules:
+
+1. **A readmission needs the evidence of an erasure, except that reading.** Every range, also one whose recovery is blocked, finds a full-length copy of each segment in the other drives' zone reports,
+   and fixes in its root the undecided records on which that depends. This is `CopyVerifier` again, with a *shallow* scrub. It replaces `keep_last_repairs` and `awaits_zones`.
+2. **A readmitted drive is no witness.** For the end of a log, its damaged summary counts as the stale drive did. A waiting recovery asks it again when the topology changes.
+3. **The displaced original serves again.** etcd keeps the generation and write count that the copy lacked. A drive that has them is mounted at once, and only the replicas of other boots are unknown to it.
+
+| Case | Test | Before | Now |
+| --- | --- | --- | --- |
+| An undecided delete | `UndecidedDeleteTest` | An unreadable object | 404, as in 0.3.0 (rule 1) |
+| A recovery resets dead zones | `BlockedRecoveryKeepsADeadZoneThatHasTheLastCopy` | The last copy was reset | The drive stays stale (1) |
+| Three damaged summaries | `RecoveryWaitsForItIfTheThirdReplicaIsDamaged` | A short trip | It waits, and the originals serve all of it (2, 3) |
+| The original is stale | `ServesAgainAfterTheOtherReplicasAreLost` | 503 for ever | It serves (3) |
+| A blocked recovery permits three old copies | `BlockedRecoveryPermitsNoReadmission` | Unreadable after the originals' return | They stay stale (1) |
+| The only other copy has damage | `DeadZoneTest` | The old zone was reset | The same at version 2: [see below](#what-remains) |
+
+At 75% fill, the first write follows after 7.3 s in one simulated run, against 7.8 s without the evidence, which is collected during `drive_release_delay`.
+
+Two of the tests passed at first, because a repair read the damage before any reset, or because a recovery without a record to rewrite is not blocked. With other seeds, 4 of 32 runs of the third waited over 10 s.
+I blamed standbys of the copies' boots, which was wrong: the recovery had kept the copies' summaries until its range was reassigned. `expect_trip_on_drive` also took the refusal of a crashed gateway for an unreadable trip.
+
+### The upgrade
+
+| Option | Decision |
+| --- | --- |
+| Readmit at any version | It stores no new format. But five of seven mixed combinations got no writes, and a 0.3.0 gateway has neither the reconciler's check nor rule 2 |
+| Readmit only at version 2, and wait at version 1 | Safe, but a three-target cluster with one old drive would refuse writes until the finalization |
+| **Readmit at version 2, and erase as 0.3.0 does at version 1** | Chosen |
+
+Rule 1 needs most of 0.3.0's code anyway. The rest is `kScrubReplica` with the rewrite of a drive's metadata, and `no_intact_copy_segments`. It can be deleted once upgrades start at 0.4.0.
+Until the finalization, writes wait for the full scrub, as in 0.3.0. The tests that required a stale drive are as strict as before at version 1.
+`test_writes_resume_with_a_stale_drive_during_an_upgrade` upgrades one role of a real 0.3.0 cluster. Its three cases failed with the first version.
+
+### What remains
+
+It takes three faults: one replica is lost, the second is damaged, and the third drive is stale, with an image from before GC moved the chunks. Its old zone is dead, and can be reset before a repair has found the damage,
+or by a blocked recovery. 0.3.0 kept those bytes, although no command could read them, and refused all writes until the drive was replaced. `DeadZoneTest` expects this failure at version 2.
+
+| Option, not built | Why not |
+| --- | --- |
+| Reset no old zone until the other copies have been read | A drive in use has [about 25 empty zones](bugs/writes-wait-for-a-stale-drive.md) at any fill, so writes would wait for hours again after a single fault |
+| Keep old zones only while the drive has free ones | It would pass the test, and for the same reason protect almost no real drive |
+| Count a copy with known damage as none | [Damage in a dead record](bugs/dead-record-keeps-a-stale-drive.md) would stop writes for ever again, and unread damage would remain |

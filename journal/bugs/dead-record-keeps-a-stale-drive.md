@@ -15,6 +15,6 @@ but the stale drive is not erased. If writes need its failure domain, they fail 
 | GC copies the live records first | Its output needs three failure domains, and so the stale drive |
 | Accept damage in segments that are wholly dead | A serving range releases those anyway, and this segment has live records |
 
-**Fix.** The drive is [readmitted with its contents](../stale-drive-readmission.md), which needs no evidence about the other copies.
+**Fix.** The drive is [readmitted with its contents](../stale-drive-readmission.md), for which the other copy need only have its full length.
 
 **Test.** `StaleDriveTest.DamagedDeadRecordDoesNotKeepTheDriveStale`, the former expected failure.

@@ -11,15 +11,13 @@ WitnessStrength get_witness_strength(const SealedSegment& segment) {
   int gone_count = 0;
   for (int index = 0; index < kReplicaCount; ++index) {
     const auto& summary = segment.summaries[index];
-    if (summary && summary->rolled_back()) {
+    if (summary ? summary->rolled_back() : segment.absences[index] == Absence::kGone) {
       ++gone_count;
     } else if (summary) {
       ++reply_count;
       if (!summary->damaged()) ++undamaged_count;
     } else if (segment.absences[index] == Absence::kFailed) {
       ++failed_count;
-    } else if (segment.absences[index] == Absence::kGone) {
-      ++gone_count;
     }
   }
   if (reply_count == kReplicaCount) return WitnessStrength::kComplete;
