@@ -37,3 +37,16 @@ By itself, that took an append at 10,000/s from 925-977 µs to 767-836 ([all run
 
 `SuspendedOwnerTest` and `SharedHostTest` now run at both cluster versions. Two tests of the wait for the query, `SenderThatCannotConfirmTheTimeBecomesUnready` and
 `OwnerNoticesItsIsolationWhileAWriteAwaitsTheTime`, run unchanged at version 1, because at version 2 there is no such wait. `DateCorrectionTest` is new.
+
+## Independent review of the two weaker promises
+
+By an independent tester (a model).
+
+**The early date affected one acknowledged write, which is fixed.** The retry of CompleteMultipartUpload succeeds by reading the object, so nothing corrected its date if the sender had failed first.
+In `CompletionOfAnUploadIsNeverStoredWithAnEarlyDate`, the object expired early after a suspension of 30 s. The query now precedes each completion, as in 0.3.0, which costs one round trip per upload.
+By reading, every other acknowledgement follows a confirmation or correction: the retry of a PUT, a copy or CreateMultipartUpload is a new write, and an append's is dated again. A conditional PUT's retry gets 412, which acknowledges nothing.
+An unacknowledged write can still keep an early date. Only the query before every write prevents that, for 12% of an append's CPU time.
+
+**"503, unless the mutation is already being written" is what 0.3.0 did.** It checks the incarnation only before it sends a mutation to the owner. With its real binary, a PUT waited for a paused target while
+its gateway was stopped for 1 s, and got 200 in three of three runs. The old sentence was therefore wrong. Version 2 only lets an isolated owner log its own write where 0.3.0 first waited for the query.
+That write holds its key's lock, and a successor's seal stops it, so it undoes nothing later (`WriteThatAnIsolatedOwnerHasLoggedDoesNotUndoALaterOne`).

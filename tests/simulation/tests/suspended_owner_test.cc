@@ -90,6 +90,12 @@ TEST_P(SuspendedOwnerTest, DirectWriteDoesNotExpireEarly) {
   put_and_expect_timely_expiry(owner);
 }
 
+TEST_P(SuspendedOwnerTest, OverwriteDoesNotExpireEarly) {
+  send_request(make_expiring_request(RequestKind::kPut), owner);
+  suspend_gateways({owner});
+  put_and_expect_timely_expiry(owner);
+}
+
 // The gateways have different addresses.
 class SharedHostTest : public SuspendedOwnerTest {
  protected:
@@ -143,6 +149,27 @@ TEST_F(DateCorrectionTest, RetryCorrectsTheDateIfTheSenderHasFailed) {
   end_faults();
   send_request(request, owner);
   expect_timely_expiry();
+}
+
+// The retry of a completion is acknowledged by a read of the object, which corrects no date.
+TEST_F(DateCorrectionTest, CompletionOfAnUploadIsNeverStoredWithAnEarlyDate) {
+  const Request request = make_expiring_request(RequestKind::kPut);
+  const uint64_t multipart_id = run_task(client.create_multipart(object, request)).value();
+  ASSERT_TRUE(run_task(client.upload_part(object, multipart_id, /*part_number=*/1, make_body(request.writer_id, 100))));
+  suspend_gateways({owner, forwarder});
+  simulator.run_for(1s);
+  simulator.on_probe = [](Process& process, std::string_view name) {
+    if (name == "gateway.date_queried_after_write") process.pause_process();
+  };
+  run_task(client.complete_multipart(object, multipart_id, request));
+  simulator.on_probe = nullptr;
+  for (Node* gateway : {owner, forwarder}) {
+    gateway->process.crash_process();
+    gateway->process.start_process();
+  }
+  end_faults();
+  simulator.run_for(kDayLength - kSuspension + 15s);
+  EXPECT_EQ(run_task(client.get_object(object)).outcome, Outcome::kSucceeded);
 }
 
 using ForwardedWriteTest = ScenarioTest;
