@@ -301,11 +301,8 @@ Result<void> TargetMonitor::check_responsiveness(const pb::Replica& replica, Tim
     record_supervised_duration(kMinSilenceTimeout);
     return make_error(ErrorCode::kTimeout, "target_id={} has sent no reply for {}s", target_id, to_seconds(silence));
   }
-  if (silence >= timeout - kSupervisionInterval) {
-    suspect_target(target_id);
-  } else if (silence / kSupervisionInterval == 1) {
-    notify_target(target_id, kAllocateZone, make_probe_request(target_id));
-  }
+  if (silence >= kSupervisionInterval) request_reply_since(target_id, runtime_.get_time() - silence + 1ns);
+  if (silence >= timeout - kSupervisionInterval) suspect_target(target_id);
   return {};
 }
 

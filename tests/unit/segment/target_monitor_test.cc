@@ -38,6 +38,24 @@ TEST_F(TargetMonitorTest, SlowTargetThatAnswersProbesIsSuspectedUntilItRecovers)
   EXPECT_FALSE(monitor.is_suspected(1));
 }
 
+TEST_F(TargetMonitorTest, LongCallSurvivesADelayOfTheCallersThread) {
+  add_targets(3);
+  RpcDispatcher dispatcher(network.get_transport("target-1"));
+  dispatcher.register_handler(kAllocateZone, [&](pb::AllocateZoneRequest) -> Task<Result<pb::AllocateZoneResponse>> {
+    co_await runtime.sleep_for(40ms);
+    co_return {};
+  });
+  const auto run_call = [&]() -> Task<Result<void>> {
+    co_await runtime.sleep_for(10ms);
+    runtime.skip_time(95ms);
+    co_await runtime.sleep_for(1s);
+    co_return {};
+  };
+  pb::Replica replica;
+  replica.set_target_id(1);
+  EXPECT_TRUE(runtime.run_task(monitor.supervise_call(replica, run_call())));
+}
+
 TEST_F(TargetMonitorTest, SlowTargetIsUsedIfItIsTheThirdFailureDomain) {
   add_targets(3);
   monitor.record_space(1, make_space(500));
