@@ -70,12 +70,14 @@ Task<Result<SpaceResponse>> CopyService::relay_copy(const pb::RelayCopyRequest& 
     co_return make_error(ErrorCode::kInvalidArgument, "additional_destination_count={} exceeds {}", destinations.size(),
                          kReplicaCount - 1);
   }
-  co_return co_await copy_records(copy, nullptr, {destinations.begin(), destinations.end()});
+  if (!copy.coded_segments.empty())
+    co_return make_error(ErrorCode::kInvalidArgument, "RelayCopy does not accept coded_segments");
+  co_return co_await copy_records(copy, nullptr, std::span(destinations.data(), destinations.size()));
 }
 
 Task<Result<SpaceResponse>> CopyService::copy_records(const CopyRecordsRequest& request,
                                                       const pb::CopyChunksRequest* renaming,
-                                                      std::vector<ReplicaName> additional_destinations) {
+                                                      std::span<const pb::Replica* const> additional_destinations) {
   ZS_CO_ASSIGN(const auto destination, directory_.find_writable_replica(request.destination, request.root_sequence));
   for (const pb::Segment& segment : request.coded_segments) ZS_CO_TRY(check_members(segment));
   for (const auto& [source, record_number] : request.records) {
@@ -85,8 +87,8 @@ Task<Result<SpaceResponse>> CopyService::copy_records(const CopyRecordsRequest& 
   CopyJob job = make_job(destination);
   job.item_count = request.records.size();
   job.freed_percent = request.freed_percent;
-  for (const ReplicaName& replica : additional_destinations)
-    job.relayed_appends.push_back({.replica = replica, .root_sequence = request.root_sequence});
+  job.additional_destinations = additional_destinations;
+  job.root_sequence = request.root_sequence;
   job.make_item = [&](size_t index) {
     const auto& [source, record_number] = request.records[index];
     CopyItem item{.destination_record_number = static_cast<uint32_t>(request.first_record_number + index)};
@@ -159,6 +161,8 @@ Task<Result<void>> CopyService::copy_rows(CopyJob& job, const pb::CopyReplicaReq
   job.make_item = [](size_t index) { return CopyItem{.destination_record_number = static_cast<uint32_t>(index)}; };
   job.find_coded_record = [&](size_t index) { return plan.get_record(index); };
   job.member_plan = &plan;
+  job.additional_destinations =
+      std::span(request.additional_destinations().data(), request.additional_destinations_size());
   ZS_CO_TRY(co_await run_job(job));
   ZS_CO_ASSIGN(destination.copied_digests, plan.verify_digests());
   ZS_PROBE("target.member_written");
@@ -237,15 +241,14 @@ Task<Result<void>> CopyService::copy_batches(CopyJob& job, int worker_index) {
         for (const uint32_t target_id : coded.list_source_targets())
           pauses.spawn(charge_source(job, target_id, *job.priority, write_time - read_time));
       }
-      if (job.relayed_appends.empty()) {
+      if (job.additional_destinations.empty()) {
         written = co_await drive->append_records(replica, batch.records);
       } else {
-        written = co_await write_and_relay(job, batch);
+        written = co_await write_to_all_destinations(job, batch, coded.get_rows());
       }
     } while (has_error(written, ErrorCode::kCorruption) && co_await job.fetcher.reject_corrupt_records(batch));
     ZS_CO_TRY(std::move(written));
-    if (job.member_plan != nullptr)
-      ZS_CO_TRY(co_await job.member_plan->finish_batch(job.fetcher.get_peers(), batch.records, coded.get_rows()));
+    if (job.member_plan != nullptr) job.member_plan->add_batch(batch.records, coded.get_rows());
     const uint64_t size = get_run_size(batch.records, /*block_size=*/1) + 1;
     batch_record_count = std::clamp(kBatchBytes * batch.items.size() / size, kMinPackedRunLength, kMaxBatchRecordCount);
     batch.clear();
@@ -266,27 +269,44 @@ Task<Result<void>> CopyService::copy_batches(CopyJob& job, int worker_index) {
 }
 
 // Each destination verifies the checksums. After a local kCorruption, the caller repeats the batch for all of them.
-Task<Result<void>> CopyService::write_and_relay(CopyJob& job, const CopyBatch& batch) {
-  BufferChain payloads;
-  for (const ZoneRecord& record : batch.records) {
-    for (const std::string_view part : record.payload_parts) payloads.append(Buffer::copy_from(part));
-  }
+Task<Result<void>> CopyService::write_to_all_destinations(CopyJob& job, const CopyBatch& batch,
+                                                          std::span<const RowRead> rows) {
   Result<void> outcome;
-  const auto relay_records = [&](AppendRecordsRequest append) -> Task<> {
-    for (const ZoneRecord& record : batch.records) append.records.add_record(record.fields, record.metadata);
-    const uint32_t target_id = append.replica.target_id;
-    const auto reply =
-        co_await job.fetcher.get_peers().call_target(target_id, kAppendBulkRecords, std::move(append), payloads);
-    // With the code of a transport error, the gateway would suspect this target.
-    if (!reply) outcome = make_error(ErrorCode::kUnavailable, "target_id={}: {}", target_id, reply.error().message);
-    context_.metrics.count_copied_bytes(WriteKind::kSurvivor, /*is_local=*/false, payloads.size());
-  };
   TaskScope scope;
-  for (const AppendRecordsRequest& append : job.relayed_appends) scope.spawn(relay_records(append));
-  ZS_PROBE("target.copy_relayed");
+  for (const pb::Replica* destination : job.additional_destinations) {
+    scope.spawn([&, destination]() -> Task<> {
+      if (const Result<void> written = co_await write_to_peer(job, destination, batch, rows); !written)
+        outcome = written;
+    });
+  }
+  if (job.member_plan == nullptr) ZS_PROBE("target.copy_relayed");
   ZS_CO_TRY(co_await job.destination.drive->append_records(job.destination.replica, batch.records));
   co_await scope.join_tasks();
   co_return outcome;
+}
+
+// A replica gets the records of `batch`, and a member gets its own records of `rows`.
+Task<Result<void>> CopyService::write_to_peer(CopyJob& job, const pb::Replica* destination, const CopyBatch& batch,
+                                              std::span<const RowRead> rows) {
+  AppendRecordsRequest append{.replica = *destination, .root_sequence = job.root_sequence};
+  BufferChain payloads;
+  if (job.member_plan == nullptr) {
+    for (const ZoneRecord& record : batch.records) append.records.add_record(record.fields, record.metadata);
+    payloads = batch.share_payloads();
+  }
+  for (const RowRead& read : rows) {
+    const MemberRecord& record = read.get_record(destination->member_index());
+    append.records.add_record(record.fields, record.metadata.view());
+    payloads.append(record.payload);
+  }
+  context_.metrics.count_copied_bytes(WriteKind::kSurvivor, /*is_local=*/false, payloads.size());
+  const uint32_t target_id = destination->target_id();
+  const auto reply = co_await job.fetcher.get_peers().call_target(target_id, kAppendBulkRecords, std::move(append),
+                                                                  std::move(payloads));
+  if (reply) co_return {};
+  // With the code of a transport error, the gateway would suspect this target.
+  const ErrorCode code = has_error(reply, ErrorCode::kFenced) ? ErrorCode::kFenced : ErrorCode::kUnavailable;
+  co_return make_error(code, "target_id={}: {}", target_id, reply.error().message);
 }
 
 Task<Result<void>> CopyService::await_fetch(ReadyOrTask<Result<void>> fetch, Semaphore::Permit& batch_slot) {

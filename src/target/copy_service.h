@@ -31,9 +31,10 @@ class CopyService {
     std::function<std::optional<CodedRecord>(size_t)> find_coded_record;  // May be empty.
     MemberPlan* member_plan = nullptr;                                    // If a CopyReplica writes a member.
     std::function<Result<void>(ZoneRecord&)> rename_record;               // May be empty.
-    std::vector<AppendRecordsRequest> relayed_appends;  // One without records per additional destination.
-    std::optional<pb::CopyPriority> priority;           // Of a repair.
-    uint32_t freed_percent = 0;                         // Of GC.
+    std::span<const pb::Replica* const> additional_destinations;
+    uint64_t root_sequence = 0;                // For those.
+    std::optional<pb::CopyPriority> priority;  // Of a repair.
+    uint32_t freed_percent = 0;                // Of GC.
     size_t next_index = 0;
     Result<void> status;
     int worker_count = 0;
@@ -44,7 +45,7 @@ class CopyService {
   Task<Result<SpaceResponse>> relay_copy(const pb::RelayCopyRequest& request);
   // `renaming` is null for GC.
   Task<Result<SpaceResponse>> copy_records(const CopyRecordsRequest& request, const pb::CopyChunksRequest* renaming,
-                                           std::vector<ReplicaName> additional_destinations = {});
+                                           std::span<const pb::Replica* const> additional_destinations = {});
   Task<Result<pb::CopyReplicaResponse>> copy_replica(pb::CopyReplicaRequest request);
   Task<Result<void>> copy_union(CopyJob& job, const pb::CopyReplicaRequest& request);
   Task<Result<void>> copy_rows(CopyJob& job, const pb::CopyReplicaRequest& request);
@@ -54,7 +55,9 @@ class CopyService {
   Task<Result<void>> run_job(CopyJob& job);
   void add_worker(CopyJob& job);
   Task<Result<void>> copy_batches(CopyJob& job, int worker_index);
-  Task<Result<void>> write_and_relay(CopyJob& job, const CopyBatch& batch);
+  Task<Result<void>> write_to_all_destinations(CopyJob& job, const CopyBatch& batch, std::span<const RowRead> rows);
+  Task<Result<void>> write_to_peer(CopyJob& job, const pb::Replica* destination, const CopyBatch& batch,
+                                   std::span<const RowRead> rows);
   Task<Result<void>> await_fetch(ReadyOrTask<Result<void>> fetch, Semaphore::Permit& batch_slot);
   Task<> charge_source(CopyJob& job, uint32_t target_id, pb::CopyPriority priority, Duration read_duration);
   double get_batch_concurrency() const;

@@ -31,34 +31,15 @@ Result<MemberPlan> MemberPlan::create(const pb::ReplicaHeader& header, const pb:
   return plan;
 }
 
-Task<Result<void>> MemberPlan::finish_batch(PeerCaller& peers, std::span<const ZoneRecord> records,
-                                            std::span<const RowRead> rows) {
+void MemberPlan::add_batch(std::span<const ZoneRecord> records, std::span<const RowRead> rows) {
   for (const ZoneRecord& record : records)
     add_to_digest(destination_indexes_.front(), record.fields.record_number, record);
-  if (decoded_members_.count() == 1) co_return {};
-
   for (const RowRead& read : rows) {
     for (uint32_t index = 0; index < read.row.size(); ++index) {
       if (decoded_members_[index] && index != destination_indexes_.front())
         add_to_digest(index, read.row_index, read.get_record(index).get_zone_record());
     }
   }
-  std::vector<Task<Result<WithPayload<SpaceResponse>>>> appends;
-  for (const pb::Replica& member : request_->additional_destinations()) {
-    AppendRecordsRequest append{.replica = member};
-    BufferChain payloads;
-    for (const RowRead& read : rows) {
-      const MemberRecord& record = read.get_record(member.member_index());
-      append.records.add_record(record.fields, record.metadata.view());
-      payloads.append(record.payload);
-    }
-    appends.push_back(
-        peers.call_target(member.target_id(), kAppendBulkRecords, std::move(append), std::move(payloads)));
-  }
-  for (const auto& reply : co_await when_all(std::move(appends))) {
-    if (!reply) co_return std::unexpected(reply.error());
-  }
-  co_return {};
 }
 
 void MemberPlan::add_to_digest(uint32_t member_index, uint32_t row_index, const ZoneRecord& record) {

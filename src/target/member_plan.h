@@ -19,9 +19,8 @@ class MemberPlan {
   CodedRecord get_record(uint32_t row_index) const {
     return {&segment_, row_index, destination_indexes_.front(), decoded_members_};
   }
-  // Adds a batch to the digests, and writes it to the additional destinations. `records` are the local destination's.
-  Task<Result<void>> finish_batch(PeerCaller& peers, std::span<const ZoneRecord> records,
-                                  std::span<const RowRead> rows);
+  // Adds a batch to the digests. `records` are the local destination's.
+  void add_batch(std::span<const ZoneRecord> records, std::span<const RowRead> rows);
   // Returns the digests of the destinations, if every row has been written, and either they or the data members that
   // they were computed from match the request's. Errors: kCorruption.
   Result<std::vector<uint64_t>> verify_digests() const;

@@ -25,6 +25,17 @@ Result<void> collect_records(CopyBatch& batch) {
 
 }  // namespace
 
+BufferChain CopyBatch::share_payloads() const {
+  const auto owner = std::make_shared<std::vector<Buffer>>(buffers);
+  for (const auto& reply : replies) owner->insert(owner->end(), reply.payload.begin(), reply.payload.end());
+  BufferChain payloads;
+  for (const ZoneRecord& record : records) {
+    for (const std::string_view part : record.payload_parts)
+      payloads.append(Buffer({owner, const_cast<char*>(part.data())}, part.size()));
+  }
+  return payloads;
+}
+
 ReadyOrTask<Result<void>> RecordFetcher::fetch_records(CopyBatch& batch) {
   do {
     ItemsByTarget remote_items;

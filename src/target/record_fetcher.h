@@ -51,6 +51,8 @@ struct CopyBatch {
     replies.clear();
     records.clear();
   }
+  // Returns the payloads of `records` without copying them. Requires: none was decoded.
+  BufferChain share_payloads() const;
 
   int worker_index = 0;  // Workers with an even and an odd index prefer different peers.
   std::vector<CopyItem> items;

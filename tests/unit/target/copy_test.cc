@@ -94,7 +94,7 @@ TEST_F(CopyTest, RelaysOnlyIntactRecordsToTheOtherDestinations) {
 TEST_F(CopyTest, RelayedCopyFailsUnlessEveryDestinationHasTheRecords) {
   pb::RelayCopyRequest request = make_relayed_request(make_gc_request({create_replica(0, {0, 1})}, {0, 1}));
   ASSERT_THAT(seal_replica(request.additional_destinations(1)), is_successful());
-  EXPECT_THAT(call_target(0, kRelayCopy, request), fails_with(ErrorCode::kUnavailable));
+  EXPECT_THAT(call_target(0, kRelayCopy, request), fails_with(ErrorCode::kFenced));
   *request.add_additional_destinations() = gc_destination;
   EXPECT_THAT(call_target(0, kRelayCopy, request), fails_with(ErrorCode::kInvalidArgument));
 }
