@@ -168,6 +168,20 @@ void FaultInjector::corrupt_zones() {
   }
 }
 
+void FaultInjector::corrupt_open_members() {
+  Node& target = draw_silently_damaged_target();
+  for (SimulatedMedia& drive : target.drives) {
+    for (ZoneId zone_id = 0; zone_id < drive.get_zone_table().get_geometry().zone_count; ++zone_id) {
+      if (!drive.get_zone_table().get_zone_info(zone_id).is_active()) continue;
+      const Result<pb::ZoneHeader> header = decode_zone_header(drive.read_durable_bytes(zone_id).view());
+      if (!header || !header->replica().has_coding()) continue;
+      simulator_.write_trace(TraceLevel::kEvents, "bit rot affects {} zone_id={}", target.process.get_name(), zone_id);
+      durability_.declare_zone_damaged(drive, zone_id);
+      drive.inject_bit_rot(zone_id);
+    }
+  }
+}
+
 void FaultInjector::replace_unidentifiable_drives() {
   for (Node* target : damaged_targets_) {
     for (SimulatedMedia& drive : target->drives) {

@@ -103,6 +103,7 @@ void FaultInjector::schedule_next_fault() {
 }
 
 void FaultInjector::inject_at_probe(Process& process, std::string_view probe_name) {
+  if (probe_name == "coding.data_written" && std::exchange(corrupts_next_members_, false)) corrupt_open_members();
   if (!random_.draw_boolean(config_.probe_fault_probability / static_cast<double>(++probe_counts_[probe_name]))) return;
   for (Node& node : cluster_.get_nodes()) {
     if (&node.process != &process || !process.is_running()) continue;

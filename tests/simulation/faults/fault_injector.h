@@ -93,6 +93,8 @@ class FaultInjector {
   void roll_back_drive_undetectably();
   void insert_foreign_drive();
   void corrupt_zones();
+  // Only for runs with a code. It strikes the next data members between their write and the computation of the parity.
+  void corrupt_next_members() { corrupts_next_members_ = true; }
   void disable_zone();
   // Whether the operator has replaced a target of an earlier round while two others were damaged. One of the three may
   // then be withheld.
@@ -120,6 +122,7 @@ class FaultInjector {
   Node& draw_damaged_target();
   // The same for a loss that the target may not notice.
   Node& draw_silently_damaged_target();
+  void corrupt_open_members();
   void schedule_outage_snapshot();
   Task<> run_operator();
   bool may_await_replaced_drive() const;
@@ -147,6 +150,7 @@ class FaultInjector {
   Node* initially_lost_target_ = nullptr;  // At start_faults().
   int disabled_zone_count_ = 0;
   bool polls_drives_ = false;
+  bool corrupts_next_members_ = false;
   TaskScope operator_scope_;
 };
 

@@ -20,7 +20,8 @@ constexpr double kMaxFillBytes = 24 << 20;  // A code raises it along with the c
 // That a round of faults ends with a power loss on every node.
 constexpr double kOutageProbability = 0.2;
 constexpr std::array kDestructiveFaults{"drive_failure",       "wipe",          "target_loss", "rollback",
-                                        "undetected_rollback", "foreign_drive", "bit_rot",     "offline_zone"};
+                                        "undetected_rollback", "foreign_drive", "bit_rot",     "offline_zone",
+                                        "member_bit_rot"};
 
 using Problem = TestHarness::Problem;
 using TargetDrive = std::pair<Node*, SimulatedMedia*>;
@@ -45,6 +46,10 @@ void enable_coding(Random& random, RunConfig& config, bool fills_cluster) {
   const CodingPolicy policy = random.draw_value<CodingPolicy>({{2, 2}, {4, 2}, {3, 3}});
   cluster.coding_policy = policy;
   cluster.gateway.maintenance.min_conversion_age = cluster.gateway.range.max_tail_age / 2;
+  if (random.draw_boolean(0.5)) {
+    std::vector<FaultType>& types = config.faults.types;
+    types.insert(types.end(), 1 + (types.size() / 8), {"member_bit_rot", &FaultInjector::corrupt_next_members});
+  }
   config.switches_coding = random.draw_boolean(0.5);
   cluster.failure_domain_count =
       std::max<size_t>(5, policy.data_count + policy.parity_count + random.draw_integer(0, 2));
