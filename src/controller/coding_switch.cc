@@ -19,10 +19,6 @@ constexpr uint32_t kSpareDomainCount = kReplicaCount - 1;
 // It leaves room below kFillCeiling for the writes during the rewrite.
 constexpr double kMaxRewrittenFill = 0.85;
 
-double get_zones_per_data_zone(CodingPolicy policy) {
-  return policy.is_off() ? kReplicaCount : static_cast<double>(policy.get_member_count()) / policy.data_count;
-}
-
 Result<void> check_code(CodingPolicy policy, const ClusterSummary& summary) {
   pb::Coding coding;
   coding.set_data_count(policy.data_count);
@@ -51,9 +47,7 @@ Result<void> check_rewritten_fill(const ClusterState& state, CodingPolicy policy
     refusal.error().detail = kAwaitsReportsDetail;
     return refusal;
   }
-  uint64_t data_bytes = 0;
-  for (const auto& [range_id, range] : state.ranges) data_bytes += range.report.data_bytes();
-  const double required_bytes = get_zones_per_data_zone(policy) * static_cast<double>(data_bytes);
+  const double required_bytes = get_zones_per_data_zone(policy) * static_cast<double>(summary.data_bytes);
   const uint64_t usable_bytes = get_usable_bytes(make_cluster_space(state, summary));
   if (required_bytes <= kMaxRewrittenFill * static_cast<double>(usable_bytes)) return {};
   return make_error(ErrorCode::kInvalidArgument,

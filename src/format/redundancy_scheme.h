@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "format/record_limits.h"
+#include "protocol/coding_policy.h"
 #include "protocol/segment.pb.h"
 
 namespace zonestore {
@@ -20,6 +21,10 @@ inline constexpr int kMinParityCount = kReplicaCount - 1;
 // Requires 2 <= parity_count <= data_count, at most kMaxMemberCount members, and 1 or more rows whose record numbers
 // fit in 32 bits. Errors: kInvalidArgument.
 Result<void> check_coding(const pb::Coding& coding);
+
+inline double get_zones_per_data_zone(CodingPolicy policy) {
+  return policy.is_off() ? kReplicaCount : static_cast<double>(policy.get_member_count()) / policy.data_count;
+}
 
 // Where a replica has a record, or can get it.
 struct RecordSource {
@@ -70,7 +75,7 @@ class RedundancyScheme {
   }
   // Of a complete segment. Each takes one zone, in its own failure domain.
   int get_replica_count() const { return get_data_count() + get_full_copy_count() - 1; }
-  double get_zones_per_data_zone() const { return static_cast<double>(get_replica_count()) / get_data_count(); }
+  CodingPolicy get_code() const { return {segment_->coding().data_count(), segment_->coding().parity_count()}; }
 
   // A replica that ends below this record number is short. It is 0 if no record has committed.
   uint32_t get_replica_record_limit() const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/log.h"
 #include "base/metrics.h"
 #include "base/probe.h"
 #include "format/row_codec.h"
@@ -20,10 +21,17 @@ constexpr size_t kRecordsPerStep = 4096;
 constexpr size_t kMovesPerCommit = 512;
 // Rows of unequal records leave up to this part of the data members empty. See plan_rows().
 constexpr double kPaddingFraction = 0.05;
+constexpr Duration kRetryDelay = 100ms;
 
 // Each request to a member may end with a partly filled block.
 uint64_t get_reserved_bytes(uint64_t capacity_bytes, uint32_t block_size) {
   return ((capacity_bytes / kMaxCopyBatchBytes) + 1) * block_size;
+}
+
+bool is_transient(const Error& error) {
+  return error.code == ErrorCode::kTimeout || error.code == ErrorCode::kConnectionLost ||
+         error.code == ErrorCode::kUnreachable || error.code == ErrorCode::kUnavailable ||
+         error.code == ErrorCode::kOverloaded;
 }
 
 }  // namespace
@@ -173,43 +181,71 @@ Task<Result<void>> CodedWriter::write_members(uint32_t planned_block_size) {
                          planned_block_size, segment_.capacity_bytes(), segment_.block_size());
   }
   co_await describe_records();
+  start_time_ = context_.runtime.get_time();
   std::vector<Task<Result<void>>> copies;
   for (int index = 0; index < RedundancyScheme(segment_).get_data_count(); ++index)
     copies.push_back(write_data_member(segment_.replicas(index)));
   for (const Result<void>& copied : co_await when_all(std::move(copies))) ZS_CO_TRY(copied);
   ZS_PROBE("coding.data_written");
-  ZS_CO_TRY(co_await write_parity_members());
+  ZS_CO_TRY(co_await retry_step([this] { return write_parity_members(); }));
   ZS_PROBE("coding.parity_written");
   context_.range.get_allocator().seal_segment(segment_);
   // The first data member may have been written minutes ago.
-  ZS_CO_TRY(co_await check_new_members(context_.targets, segment_));
-  if (count_healthy_replicas(context_.view, segment_) < RedundancyScheme(segment_).get_full_copy_count())
+  ZS_CO_TRY(co_await retry_step([this] { return check_new_members(context_.targets, segment_); }));
+  if (!are_members_healthy())
     co_return make_error(ErrorCode::kUnavailable, "a member of segment_id={:016x} is not healthy",
                          segment_.segment_id());
   co_return {};
 }
 
-Task<Result<void>> CodedWriter::write_data_member(pb::Replica member) {
-  for (uint32_t row_index = 0; row_index < plan_.row_count && !has_failed_member_;) {
-    CopyRecordsRequest request{.destination = member,
-                               .root_sequence = context_.range.get_allocator().get_root_sequence(),
-                               .first_record_number = row_index,
-                               .freed_percent = get_freed_percent()};
-    std::map<SegmentId, CopyRecordsRequest::Source> sources;
-    uint64_t batch_bytes = 0;
-    for (; row_index < plan_.row_count && batch_bytes < kMaxCopyBatchBytes; ++row_index) {
-      const Survivor& survivor = survivors_[get_record(member.member_index(), row_index).survivor_index];
-      const RecordLocation& location = survivor.chunk.location;
-      const auto [source, is_new] = sources.try_emplace(location.segment_id);
-      if (is_new) source->second = add_copy_source(request, context_.targets, victims_.at(location.segment_id));
-      request.records.push_back({source->second, location.record_number});
-      batch_bytes += survivor.get_footprint(segment_.block_size());
-    }
-    get_copy_counter(/*is_local=*/false).Increment(static_cast<double>(batch_bytes));
-    const auto reply = co_await send_copy_request(context_.targets, member, request);
-    has_failed_member_ |= !reply;
-    ZS_CO_TRY(reply);
+bool CodedWriter::are_members_healthy() const {
+  return count_healthy_replicas(context_.view, segment_) == RedundancyScheme(segment_).get_full_copy_count();
+}
+
+// An output of large zones needs all its targets for minutes, so it must outlast their short stalls. A step is repeated
+// for as long as the earlier steps took, which is what a new output would cost. Targets skip the records that they
+// have.
+Task<Result<void>> CodedWriter::retry_step(std::function<Task<Result<void>>()> run_step) {
+  Runtime& runtime = context_.runtime;
+  const Duration retry_duration = runtime.get_time() - start_time_;
+  Result<void> outcome = co_await run_step();
+  const TimePoint deadline = runtime.get_time() + retry_duration;
+  while (!outcome && is_transient(outcome.error()) && runtime.get_time() + kRetryDelay <= deadline &&
+         !has_failed_member_ && are_members_healthy()) {
+    ZS_PROBE("coding.step_retried");
+    log_debug("a step of segment_id={:016x} is repeated: {}", segment_.segment_id(), outcome.error().message);
+    co_await runtime.sleep_for(kRetryDelay);
+    outcome = co_await run_step();
   }
+  has_failed_member_ |= !outcome;
+  co_return outcome;
+}
+
+Task<Result<void>> CodedWriter::write_data_member(pb::Replica member) {
+  for (uint32_t row_index = 0; row_index < plan_.row_count && !has_failed_member_;)
+    ZS_CO_TRY(co_await retry_step([&] { return write_data_batch(member, &row_index); }));
+  co_return {};
+}
+
+Task<Result<void>> CodedWriter::write_data_batch(const pb::Replica& member, uint32_t* row_index) {
+  CopyRecordsRequest request{.destination = member,
+                             .root_sequence = context_.range.get_allocator().get_root_sequence(),
+                             .first_record_number = *row_index,
+                             .freed_percent = get_freed_percent()};
+  std::map<SegmentId, CopyRecordsRequest::Source> sources;
+  uint64_t batch_bytes = 0;
+  uint32_t end_index = *row_index;
+  for (; end_index < plan_.row_count && batch_bytes < kMaxCopyBatchBytes; ++end_index) {
+    const Survivor& survivor = survivors_[get_record(member.member_index(), end_index).survivor_index];
+    const RecordLocation& location = survivor.chunk.location;
+    const auto [source, is_new] = sources.try_emplace(location.segment_id);
+    if (is_new) source->second = add_copy_source(request, context_.targets, victims_.at(location.segment_id));
+    request.records.push_back({source->second, location.record_number});
+    batch_bytes += survivor.get_footprint(segment_.block_size());
+  }
+  get_copy_counter(/*is_local=*/false).Increment(static_cast<double>(batch_bytes));
+  ZS_CO_TRY(co_await send_copy_request(context_.targets, member, request));
+  *row_index = end_index;
   co_return {};
 }
 
@@ -245,9 +281,8 @@ Task<Result<void>> CodedWriter::commit_moves() {
   }
   ZS_CO_TRY(co_await commit_survivors(lent_count_, plan_.survivor_count, kMovesPerCommit));
   ZS_PROBE("coding.segment_written");
-  const CodingPolicy code{segment_.coding().data_count(), segment_.coding().parity_count()};
   get_counter("zonestore_gc_coded_segments_total", "Coded segments that GC has written.",
-              {{"code", format_coding_policy(code)}})
+              {{"code", format_coding_policy(RedundancyScheme(segment_).get_code())}})
       .Increment();
   co_return {};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -52,7 +53,11 @@ class CodedWriter {
   Task<Result<AllocatedSegment>> borrow_members(PlacementHint hint);
   uint32_t get_freed_percent() const;
   Task<Result<void>> write_members(uint32_t planned_block_size);
+  Task<Result<void>> retry_step(std::function<Task<Result<void>>()> run_step);
+  bool are_members_healthy() const;
   Task<Result<void>> write_data_member(pb::Replica member);
+  // Advances `*row_index` if it succeeds.
+  Task<Result<void>> write_data_batch(const pb::Replica& member, uint32_t* row_index);
   Task<Result<void>> write_parity_members();
   Task<Result<void>> commit_moves();
   Task<Result<void>> commit_survivors(size_t first_index, size_t end_index, size_t max_move_count);
@@ -68,6 +73,7 @@ class CodedWriter {
   pb::Segment segment_;    // The output. Its replicas are in the order of their member indexes.
   size_t lent_count_ = 0;  // The first survivors, whose victims repay the borrowed zones.
   bool has_failed_member_ = false;
+  TimePoint start_time_;  // Of the first copy.
 };
 
 }  // namespace zonestore

@@ -32,18 +32,16 @@ bool has_suspected_target(const TargetMonitor& targets, const OutputKey& key) {
 }  // namespace
 
 std::optional<VictimGroup> GroupBuilder::take_best_group(const std::multiset<OutputKey>& running_keys) {
-  const auto [entry, plan] = find_best_group(running_keys);
-  return entry == candidates_.victims.end() ? std::nullopt : std::optional(take_group(entry, plan));
+  const std::optional<PlannedGroup> planned = find_best_group(running_keys);
+  return planned ? std::optional(take_group(*planned)) : std::nullopt;
 }
 
-// Returns the end of candidates_.victims if no group may start.
-std::pair<CandidateMap::iterator, GroupPlan> GroupBuilder::find_best_group(
-    const std::multiset<OutputKey>& running_keys) {
-  std::pair best(candidates_.victims.end(), GroupPlan());
+std::optional<GroupBuilder::PlannedGroup> GroupBuilder::find_best_group(const std::multiset<OutputKey>& running_keys) {
+  std::optional<PlannedGroup> best;
   std::pair<bool, double> best_rank;
   for (auto entry = candidates_.victims.begin(); entry != candidates_.victims.end(); ++entry) {
     const OutputKey& key = entry->first.first;
-    const std::vector<Victim> victims = list_admitted_victims(*entry);
+    std::vector<Victim> victims = list_admitted_victims(*entry);
     // With one evacuation per key, a slow target cannot occupy all slots.
     if (victims.empty() || (!key.is_coded && running_keys.contains(key))) continue;
     const TargetIds target_ids = RedundancyScheme(*context_.find_segment(victims.front().segment_id)).list_target_ids();
@@ -60,7 +58,8 @@ std::pair<CandidateMap::iterator, GroupPlan> GroupBuilder::find_best_group(
     const double utilization = plan.utilization / static_cast<double>(plan.victim_count);
     if (std::max(pressure, context_.space.get_headroom().get_pressure()) < get_required_pressure(utilization)) continue;
     if (pressure == 0 || rank < best_rank) continue;
-    best = {entry, plan};
+    victims.resize(plan.victim_count);
+    best = {entry, std::move(victims), plan.output_count};
     best_rank = rank;
   }
   return best;
@@ -84,11 +83,11 @@ double GroupBuilder::count_new_shared_victims(const OutputKey& key) const {
   return table_.get_quota().count_new_victims(key.is_coded ? 0 : count_spare_zones(context_.space, key));
 }
 
-// Removes the planned victims from `entry`. The result may be empty.
-VictimGroup GroupBuilder::take_group(CandidateMap::iterator entry, const GroupPlan& plan) {
-  VictimGroup group{.key = entry->first.first, .output_count = plan.output_count};
-  const std::vector<Victim> victims = list_admitted_victims(*entry);
-  for (const Victim& victim : std::span(victims).first(plan.victim_count)) {
+// Removes the planned victims from their entry. The result may be empty.
+VictimGroup GroupBuilder::take_group(const PlannedGroup& planned) {
+  const auto& [entry, victims, output_count] = planned;
+  VictimGroup group{.key = entry->first.first, .output_count = output_count};
+  for (const Victim& victim : victims) {
     add_victim(group, *context_.find_segment(victim.segment_id));
     entry->second.erase(std::ranges::find(entry->second, victim.segment_id, &Victim::segment_id));
   }

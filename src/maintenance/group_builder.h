@@ -28,10 +28,16 @@ class GroupBuilder {
   VictimGroup make_rewrite_group(pb::Segment segment, const OutputKey& key);
 
  private:
-  std::pair<CandidateMap::iterator, GroupPlan> find_best_group(const std::multiset<OutputKey>& running_keys);
+  struct PlannedGroup {
+    CandidateMap::iterator entry;
+    std::vector<Victim> victims;
+    size_t output_count = 0;
+  };
+
+  std::optional<PlannedGroup> find_best_group(const std::multiset<OutputKey>& running_keys);
   std::vector<Victim> list_admitted_victims(const CandidateMap::value_type& entry) const;
   double count_new_shared_victims(const OutputKey& key) const;
-  VictimGroup take_group(CandidateMap::iterator entry, const GroupPlan& plan);
+  VictimGroup take_group(const PlannedGroup& planned);
   std::vector<SegmentId> find_conversion();
   size_t count_output_zones(const pb::Segment& leader) const;
   void add_victim(VictimGroup& group, const pb::Segment& segment);

@@ -52,10 +52,8 @@ double VictimTable::get_utilization(const pb::Segment& segment, const PeerUsage&
   double utilization = get_live_fraction(segment, peers);
   // A wider code gains zones even without garbage.
   if (is_coded_candidate(segment)) {
-    const std::optional<CodingPolicy> policy = get_output_policy(segment);
-    const double output_ratio =
-        policy ? static_cast<double>(policy->get_member_count()) / policy->data_count : kReplicaCount;
-    utilization *= output_ratio / scheme.get_zones_per_data_zone();
+    const CodingPolicy policy = get_output_policy(segment).value_or(CodingPolicy());
+    utilization *= get_zones_per_data_zone(policy) / get_zones_per_data_zone(scheme.get_code());
   }
   if (utilization == 0 || utilization > kMaxUtilization) return utilization;
   const auto layout = layouts_.find(segment.segment_id());

@@ -119,7 +119,7 @@ Task<Result<void>> check_new_members(TargetMonitor& targets, const pb::Segment& 
     const pb::ReadSummaryResponse& summary = reply.message;
     const pb::Replica& member = segment.replicas(position);
     if (summary.restarted() || summary.damaged() || summary.records_size() != 1) {
-      co_return make_error(ErrorCode::kUnavailable, "member_index={} on target_id={} is restarted, damaged or short",
+      co_return make_error(ErrorCode::kFenced, "member_index={} on target_id={} is restarted, damaged or short",
                            member.member_index(), member.target_id());
     }
     complete_row.at(member.member_index()) = make_member_record(summary.records(0));

@@ -89,18 +89,18 @@ pb::ZoneClass get_required_class(const PlacementHint& hint, uint32_t target_id) 
 template <typename Candidate>
 std::vector<Candidate> select_member_set(const std::vector<Candidate>& candidates,
                                          std::span<const uint32_t> preferred_ids, uint64_t seed, size_t member_count) {
-  std::vector<std::tuple<bool, double, size_t>> ranks;
-  ranks.reserve(candidates.size());
-  for (const Candidate& candidate : candidates) {
-    ranks.emplace_back(std::ranges::count(preferred_ids, candidate.target_id) == 0,
-                       compute_set_rank(seed, candidate.target_id, candidate.total_zone_count), ranks.size());
+  std::vector<std::optional<std::tuple<bool, double, size_t>>> ranks;  // The lowest of each failure domain.
+  for (size_t index = 0; const Candidate& candidate : candidates) {
+    const std::tuple rank(std::ranges::count(preferred_ids, candidate.target_id) == 0,
+                          compute_set_rank(seed, candidate.target_id, candidate.total_zone_count), index++);
+    ranks.resize(std::max<size_t>(ranks.size(), candidate.domain_index + 1));
+    ranks[candidate.domain_index] = std::min(rank, ranks[candidate.domain_index].value_or(rank));
   }
-  std::ranges::sort(ranks);
+  std::erase(ranks, std::nullopt);
+  const auto end = ranks.begin() + static_cast<ptrdiff_t>(std::min(member_count, ranks.size()));
+  std::ranges::partial_sort(ranks, end);
   std::vector<Candidate> members;
-  for (const size_t index : std::views::elements<2>(ranks)) {
-    if (members.size() == member_count) break;
-    if (!contains_domain(members, candidates[index].domain_index)) members.push_back(candidates[index]);
-  }
+  for (const auto& rank : std::span(ranks.begin(), end)) members.push_back(candidates[std::get<2>(rank.value())]);
   return members;
 }
 

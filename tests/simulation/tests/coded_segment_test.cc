@@ -213,6 +213,25 @@ TEST_F(LargeCodedSegmentTest, FillsItsZonesWithRecordsOfAllSizesAndRepairsTwoMem
   EXPECT_EQ(run_task(read_all_objects(10s)).size(), 2500);
 }
 
+// Slow drives make the conversion take seconds, as zones of 1 GiB do.
+TEST_F(LargeCodedSegmentTest, ConversionContinuesAfterAPauseOfTheParityWriter) {
+  append_chunks(450);
+  for (Node* target : cluster.get_nodes(Role::kTarget))
+    target->drives.front().get_faults() = {.min_latency = 20ms, .max_latency = 20ms};
+  ASSERT_TRUE(simulator.run_until([&] { return probe_counts["coding.data_written"] > 0; }, 60s));
+  simulator.run_for(200ms);
+  Node& target = *list_coded_segments().begin()->second.at(2).target;
+  target.process.pause_process();
+  simulator.run_until([&] { return probe_counts["coding.step_retried"] + probe_counts["coding.output_discarded"] > 0; },
+                      3s);
+  target.process.resume_process();
+  simulator.run_for(30s);
+  EXPECT_GT(probe_counts["coding.step_retried"], 0);
+  EXPECT_EQ(probe_counts["coding.output_discarded"], 0);
+  EXPECT_GT(probe_counts["coding.segment_written"], 0);
+  expect_complete_trip();
+}
+
 class UnfinalizedCodingTest : public CodedSegmentTest {
  protected:
   UnfinalizedCodingTest()

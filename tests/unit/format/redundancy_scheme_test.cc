@@ -33,7 +33,7 @@ TEST(RedundancySchemeTest, DescribesThreeReplicas) {
   const RedundancyScheme scheme(segment);
   EXPECT_EQ(scheme.get_replica_count(), 3);
   EXPECT_EQ(scheme.get_full_copy_count(), 3);
-  EXPECT_EQ(scheme.get_zones_per_data_zone(), 3);
+  EXPECT_EQ(get_zones_per_data_zone(scheme.get_code()), 3);
   EXPECT_EQ(scheme.get_replica_record_limit(), 10);
   EXPECT_EQ(scheme.count_copies([](const pb::Replica& replica) { return replica.replica_id() != 2; }), 2);
   EXPECT_THAT(describe_sources(segment, 7),
@@ -45,7 +45,7 @@ TEST(RedundancySchemeTest, DescribesACodedSegment) {
   const RedundancyScheme scheme(segment);
   EXPECT_EQ(scheme.get_replica_count(), 12);
   EXPECT_EQ(scheme.get_full_copy_count(), 4);
-  EXPECT_DOUBLE_EQ(scheme.get_zones_per_data_zone(), 12.0 / 9);
+  EXPECT_DOUBLE_EQ(get_zones_per_data_zone(scheme.get_code()), 12.0 / 9);
   EXPECT_EQ(scheme.get_replica_record_limit(), 100);
   EXPECT_EQ(scheme.count_replica_records(), 100);
 }
