@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -8,11 +7,6 @@
 #include "runtime/runtime.h"
 
 namespace zonestore {
-
-// The growth of a prefix that one range may admit beyond a report which the ledger has answered.
-constexpr uint64_t get_allowance_bytes(uint64_t max_bytes) {
-  return std::clamp(max_bytes / 100, uint64_t{1} << 20, uint64_t{256} << 20);
-}
 
 // Decides on the writes of one range to one prefix with a quota.
 //
@@ -26,7 +20,7 @@ class Allowance {
  public:
   enum class Decision : uint8_t { kAdmit, kAwaitLedger, kRefuse };
 
-  Allowance(uint64_t max_bytes, TimePoint now);
+  Allowance(uint64_t max_bytes, uint64_t min_allowance_bytes, TimePoint now);
 
   uint64_t get_max_bytes() const { return max_bytes_; }
   // The bytes of the other ranges, or 0 while they are unknown.
@@ -46,8 +40,12 @@ class Allowance {
   void acknowledge_report(uint64_t other_bytes);
 
  private:
+  // The growth that the range may admit beyond a report which the ledger has answered.
+  uint64_t get_allowance_bytes() const;
+
   uint64_t max_bytes_;
-  uint64_t remaining_bytes_ = get_allowance_bytes(max_bytes_);
+  uint64_t min_allowance_bytes_;
+  uint64_t remaining_bytes_ = get_allowance_bytes();
   uint64_t unreported_bytes_ = 0;  // Admitted since start_report().
   bool is_acknowledged_ = false;
   bool is_refill_requested_ = false;

@@ -207,11 +207,11 @@ void RangeQuotas::replace_rules(const pb::QuotaUpdate& update) {
     while (entry != prefixes_.end() && entry->first < rule.index_prefix()) remove_entry();
     if (entry == prefixes_.end() || entry->first != rule.index_prefix()) {
       const pb::KeyInterval keys = get_prefix_interval(rule.index_prefix());
-      const PrefixPointer& added = uncounted_prefixes_.emplace_back(
-          std::make_shared<Prefix>(Prefix{.index_prefix = rule.index_prefix(),
-                                          .is_shared = !contains_interval(interval_, keys),
-                                          .allowance = {rule.max_bytes(), runtime_.get_time()},
-                                          .scan = UsageScan(intersect_intervals(interval_, keys))}));
+      const PrefixPointer& added = uncounted_prefixes_.emplace_back(std::make_shared<Prefix>(
+          Prefix{.index_prefix = rule.index_prefix(),
+                 .is_shared = !contains_interval(interval_, keys),
+                 .allowance = {rule.max_bytes(), range_.get_config().min_allowance_bytes, runtime_.get_time()},
+                 .scan = UsageScan(intersect_intervals(interval_, keys))}));
       entry = prefixes_.emplace_hint(entry, rule.index_prefix(), added);
       scan_added_.notify_all();
     } else if (!rule.total().is_complete()) {

@@ -297,8 +297,11 @@ class MutationPlanner {
   Result<void> plan_stage(const WriteRequest& write) {
     ZS_ASSIGN(const pb::UploadInfo upload, find_staged_body(write.upload));
     ZS_TRY(add_chunks(write, write.upload, write.body_offset));
-    if (std::abs(now_ms_ - upload.created_ms()) > kUploadRefreshIntervalMs)
-      put_upload(pb::UPLOAD_KIND_BODY, write.upload).set_size(upload.size());
+    // A body without Content-Length outgrows the size with which it began.
+    const bool has_sizes = is_feature_enabled(cluster_version_, Feature::kQuotas);
+    const uint64_t size = has_sizes ? std::max(upload.size(), write.body_offset + write.payload.size()) : 0;
+    if (size > upload.size() || std::abs(now_ms_ - upload.created_ms()) > kUploadRefreshIntervalMs)
+      put_upload(pb::UPLOAD_KIND_BODY, write.upload).set_size(size);
     return {};
   }
 

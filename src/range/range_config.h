@@ -35,6 +35,9 @@ struct RangeConfig {
   // It pauses while rounds are shared, because it would double their messages and their padding.
   size_t min_segments_to_separate_ages = 200;
 
+  // See Allowance. It is 16 of a vehicle's appends. Tests reduce it.
+  uint64_t min_allowance_bytes = uint64_t{1} << 20;
+
   IndexOptions index;
   // Called with the index key of each object that a committed record changes. It must not call the range.
   std::function<void(std::string_view)> on_object_changed;

@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 import pytest
 from support.process import wait_until
 from support.raw_http import read_response
-from support.s3 import KIB, MIB, list_keys, read_object
+from support.s3 import KIB, MIB, expect_error, list_keys, read_object
 
 CHUNK_SIZE = 32 * KIB
 
@@ -40,6 +40,19 @@ def test_complete_upload_of_a_new_key_is_stored_after_its_close(s3, bucket, size
 def test_truncated_upload_is_not_stored(s3, bucket, size):
     assert upload_and_half_close(s3, bucket, bytes(size), is_complete=False) == 400
     assert list_keys(s3, bucket) == []
+
+
+def test_upload_counts_toward_a_quota_while_it_is_received(shared_cluster, s3, bucket):
+    shared_cluster.run_command("quota", "set", bucket, "--prefix", "", "--max-bytes", "20MiB")
+
+    def get_reserved_bytes():
+        return shared_cluster.run_json_command("usage", bucket)["reserved_bytes"]
+
+    with start_upload(s3, bucket, bytes(15 * MIB), is_complete=False):
+        wait_until(lambda: get_reserved_bytes() > 12 * MIB, "the received bytes are reserved", timeout_s=10)
+        with expect_error(403, "QuotaExceeded"):
+            s3.put_object(Bucket=bucket, Key="other", Body=bytes(8 * MIB))
+    wait_until(lambda: get_reserved_bytes() == 0, "the reservation ends with the upload")
 
 
 def test_closed_upload_undoes_nothing(s3, bucket):

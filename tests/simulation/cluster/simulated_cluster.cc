@@ -129,7 +129,8 @@ void SimulatedCluster::add_gateway(const ClusterConfig& config, size_t index) {
 
 GatewayThread SimulatedCluster::draw_thread(Node& gateway) {
   GatewayNode& thread = *simulator_.get_random().draw_element(gateway.gateway_threads);
-  return {thread.get_object_service(), gateway.process, thread.get_system_records(), thread.get_kept_objects()};
+  return {thread.get_object_service(), gateway.process, thread.get_system_records(), thread.get_kept_objects(),
+          thread.get_quotas()};
 }
 
 std::vector<pb::RangeRoot> SimulatedCluster::read_roots() const {

@@ -17,6 +17,7 @@
 
 namespace zonestore {
 class GatewayNode;
+class QuotaService;
 class SystemRecords;
 class TargetNode;
 }  // namespace zonestore
@@ -32,6 +33,7 @@ struct GatewayThread {
   Runtime& runtime;
   SystemRecords& system_records;
   KeptObjectService& kept_objects;
+  QuotaService& quotas;
 };
 
 // One machine.

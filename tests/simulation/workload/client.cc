@@ -87,6 +87,7 @@ Response Client::interpret_error(const Operation& operation, Error error) {
     case ErrorCode::kNoSuchUpload:
     case ErrorCode::kObjectChanged:
     case ErrorCode::kBadDigest:
+    case ErrorCode::kQuotaExceeded:
       break;
     default:
       cluster_.get_simulator().report_violation(fmt::format("unexpected error code={} ({}) for {}",
