@@ -72,6 +72,14 @@ schedule has become that much less effective is not known.
 26 of the 27 bugs were detected within 300 seeds. `ignore_zone_floor` was not detected within 3,400, because the line that its patch replaced had moved to another function,
 where the change was harmless. The patch now replaces the signature of `get_zone_floor`, and seed 1 detects it.
 
+## Why `restart_does_not_seal` was no longer detected
+
+The simulator had become weaker. No guard is redundant. Its schedule cut the witness's power right after the seal. Since an idle log reports its last commit in an empty record, the recovery has that record to rewrite, and so lost its only source.
+It then needed the other replicas, and sealed them. The old owner met those seals, whatever the restart did.
+
+Half of that schedule's seeds now let the recovery finish, and then restore the witness's disk from just before the seal. 23 of the first 400 seeds detect the bug, the first being seed 2, and 2,000 pass without it.
+An image from before the owner's suspension did not work, because its write count exposed it as stale.
+
 ## The takeover schedules
 
 Fencing bugs need several faults on specific nodes at specific steps, which random faults rarely produce. With

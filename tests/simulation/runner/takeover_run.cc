@@ -72,8 +72,29 @@ class TakeoverRun : TestHarness {
     }
   }
 
-  // The only sealed replica loses power before its footer is written.
+  // The only sealed replica restarts without its footer.
   void restart_witness_after_seal(Node& owner) {
+    random_.draw_boolean() ? cut_power_of_witness(owner) : roll_back_sealed_witness(owner);
+  }
+
+  // The next owner has finished its recovery, so nothing seals that replica again.
+  void roll_back_sealed_witness(Node& owner) {
+    Node& witness = *log_targets_[0];
+    SimulatedMedia& drive = witness.drives.front();
+    suspend_gateway(owner);
+    Node& next_owner = wait_for_next_owner(owner, {log_targets_[1], log_targets_[2]});
+    SimulatedMedia::Snapshot image = drive.take_snapshot();
+    append_chunk(next_owner, 1);
+    next_owner.process.pause_process();
+    witness.process.crash_process();
+    durability.replace_drive(drive, [&] { drive.restore_snapshot(std::move(image)); });
+    witness.process.start_process();
+    simulator.run_for(100ms);
+    send_stale_requests(owner);
+  }
+
+  // The recovery's rewrite loses its source, so it seals the replicas again.
+  void cut_power_of_witness(Node& owner) {
     suspend_gateway(owner);
     Node& next_owner = wait_for_next_owner(owner, {log_targets_[1], log_targets_[2]});
     DriveFaults& witness_faults = log_targets_[0]->drives.front().get_faults();
