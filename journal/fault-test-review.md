@@ -283,3 +283,31 @@ By an independent tester (a model) that wrote none of these changes. The verdict
 | The takeover schedules cut the relay's links too, and use larger chunks | Otherwise they would not reach their states |
 | `FaultsWhileTheLogHoldsTheLastZoneStopDeletes` restarts its target first | It still asserts that the log holds the last zone |
 | `run_cluster` sets zones of 4 MiB; the coded fixture moved, and sets `min_conversion_age` | Both keep the earlier behaviour after a change of defaults |
+
+## The weaker tests of the eighth review
+
+By an independent tester (a model) that wrote none of the changes above. The changes in this section are its own, and have had no second review.
+
+| Test | Now |
+| --- | --- |
+| `UndecidedDeleteTest` | It requires 404 again. The product was [fixed](stale-drive-readmission.md#the-evidence-returns) |
+| The tests that only forbade an erasure | `UndetectedRollbackTest` requires a stale drive again. `UndiscoveredDamageTest` and `TornFooterTest` do so at cluster version 1. `DeadZoneTest` notices the reset of a single zone |
+| `CopyVerifierTest`, `CodedCopyVerifierTest`, `RequestedScrubTest` and six cases of `MembershipTest` | Restored unchanged with their code. The six run at version 1, as `EarlyErasureTest` |
+| `tests/fault` had only relayed replication | Six more cases are direct: wiped, rolled-back and corrupted drives, an isolated gateway, isolated targets, and a link that drops large packets |
+| `SuspendedOwnerTest` overwrote no object | `OverwriteDoesNotExpireEarly` does. It passed at once |
+| A simulated large PUT was always a copy | Half are plain PUTs |
+| The request fuzzer accepted `ErrorResponse` anywhere | Only for the path `/` |
+| `SenderThatCannotConfirmTheTimeBecomesUnready`; the share of direct replication in the simulator | Unchanged, for the reasons above |
+
+### Two tests that depended on the seed
+
+**`FaultsWhileTheLogHoldsTheLastZoneStopDeletes`** failed for 8 of 32 seeds, and the test was wrong. The known bug occurred in all 32. In those eight, the delete was in the owner's log already, where it cannot be refused, so the client got
+a timeout instead of the expected reason. The test then requires that reason in the status. All 32 pass.
+
+**`ControlPlaneTest.BoundsPacketRateAndFailsOverPromptly`** had a literal seed, and fails for 6 of 12 others. The test is right, and is unchanged apart from accepting a seed. In the two traces that were read, the cause is its start, and not its four failovers:
+1,000 nodes register at once, and their retries saturate the controller's 4,000 packets per second.
+
+| Seed | Effect |
+| --- | --- |
+| 10 | The first owner is declared down after 3 s. Its range is reassigned four more times, every 0.8 s, because the requests to open it wait behind that backlog. The test counts 10 failovers instead of 4 |
+| 20 | About 1,400 registrations time out, the last node is up after 40 s, and the health is not `ok` in time |

@@ -32,13 +32,14 @@ void fuzz_input(std::string_view input) {
   for (const char* name : {"authorization", "x-amz-date", "x-amz-content-sha256"}) signable_headers.erase(name);
   signable_request.headers.assign(signable_headers.begin(), signable_headers.end());
 
+  const bool may_be_sts = head->target.substr(0, head->target.find('?')) == "/";
   static FakeS3Environment environment;
   const std::string_view hash = head->find_header("x-amz-content-sha256").value_or(kUnsignedPayload);
   for (const FakeRequest& sent :
        {request, environment.sign_request(signable_request, environment.root_credentials, hash)}) {
     pugi::xml_document document;
     const std::string body = environment.send_request(sent);
-    ZS_CHECK(parse_xml(document, body, "Error") || parse_xml(document, body, "ErrorResponse") ||
+    ZS_CHECK(parse_xml(document, body, "Error") || (may_be_sts && parse_xml(document, body, "ErrorResponse")) ||
              parse_xml(document, body, "DeleteResult"));
   }
 }

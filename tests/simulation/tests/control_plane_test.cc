@@ -25,7 +25,7 @@ ClusterConfig make_config() {
 // 1,000 nodes, whose controllers pass kControllerPacketRate each.
 class ControlPlaneTest : public testing::Test, public TestHarness {
  protected:
-  ControlPlaneTest() : TestHarness(7, make_config(), get_scenario_trace_level()) {
+  ControlPlaneTest() : TestHarness(get_scenario_seed(), make_config(), get_scenario_trace_level()) {
     limit_controllers(kControllerPacketRate);
     wait_until_healthy(40s);
     RecordProperty("startup_ms", static_cast<int>(simulator.get_time() / 1ms));

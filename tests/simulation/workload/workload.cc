@@ -121,7 +121,8 @@ Task<> Workload::send_request(ObjectName name, Request request) {
 }
 
 Task<> Workload::put_or_copy(ObjectName name, Request request) {
-  if (request.body.size() < kMinCopiedBodySize) co_return co_await send_request(std::move(name), std::move(request));
+  if (request.body.size() < kMinCopiedBodySize || random_.draw_boolean())
+    co_return co_await send_request(std::move(name), std::move(request));
   const uint64_t id = client_.allocate_id();
   const ObjectName source{kMainBucket, fmt::format("v{}/source{}", id % 10, id)};
   const Response stored =
