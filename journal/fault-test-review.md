@@ -296,7 +296,7 @@ By an independent tester (a model) that wrote none of the changes above. The cha
 | `tests/fault` had only relayed replication | Six more cases are direct: wiped, rolled-back and corrupted drives, an isolated gateway, isolated targets, and a link that drops large packets |
 | `SuspendedOwnerTest` overwrote no object | `OverwriteDoesNotExpireEarly` does. It passed at once |
 | A simulated large PUT was always a copy | Half are plain PUTs |
-| The request fuzzer accepted `ErrorResponse` anywhere | Only for the path `/` |
+| The request fuzzer accepted `ErrorResponse` anywhere | Only for the path `/`, or an absolute URL |
 | `SenderThatCannotConfirmTheTimeBecomesUnready`; the share of direct replication in the simulator | Unchanged, for the reasons above |
 
 ### Two tests that depended on the seed

@@ -32,7 +32,8 @@ void fuzz_input(std::string_view input) {
   for (const char* name : {"authorization", "x-amz-date", "x-amz-content-sha256"}) signable_headers.erase(name);
   signable_request.headers.assign(signable_headers.begin(), signable_headers.end());
 
-  const bool may_be_sts = head->target.substr(0, head->target.find('?')) == "/";
+  // STS has no bucket. An absolute URL is not parsed here.
+  const bool may_be_sts = !head->target.starts_with('/') || head->target.substr(0, head->target.find('?')) == "/";
   static FakeS3Environment environment;
   const std::string_view hash = head->find_header("x-amz-content-sha256").value_or(kUnsignedPayload);
   for (const FakeRequest& sent :
