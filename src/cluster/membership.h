@@ -7,6 +7,7 @@
 #include "cluster/cluster_map.h"
 #include "cluster/cluster_view.h"
 #include "cluster/controller_locator.h"
+#include "cluster/heartbeat_sender.h"
 #include "cluster/link_monitor.h"
 #include "cluster/map_relay.h"
 #include "cluster/node_environment.h"
@@ -41,9 +42,8 @@ struct NodeIdentity {
 // The agent that connects a target, or one gateway thread, to the active controller. Call register_handlers(), then
 // register_node(), then start_heartbeats() once the node can serve requests.
 //
-// The threads of a gateway register once, and share one map and one heartbeat. The first thread whose heartbeat is due
-// collects those of the others, and passes the reply on. A stuck thread is thus missing from the heartbeat and loses
-// its ranges, whichever it is. Without Feature::kProcessMembers, each thread registers and sends by itself.
+// The threads of a gateway register once, and share one map and one heartbeat. Without Feature::kProcessMembers, each
+// thread registers and sends by itself.
 class Membership final : public ClusterView {
  public:
   using ReportFunction = std::function<pb::NodeReport()>;
@@ -62,7 +62,7 @@ class Membership final : public ClusterView {
   // Both functions are called at the heartbeat interval, which the controller sets, until this object is destroyed.
   void start_heartbeats(ReportFunction make_report, DirectivesFunction apply_directives = {});
   // Sends a new report within milliseconds. Call it when a range or drive changes state.
-  void request_report();
+  void request_report() { heartbeats_.request_report(); }
   const pb::Directives& get_directives() const { return directives_; }
 
   // Heartbeats name the gateway thread's incarnation, which the controller revokes when it declares the thread down.
@@ -100,29 +100,13 @@ class Membership final : public ClusterView {
  private:
   Task<Result<pb::RegisterNodeResponse>> send_registration();
   Task<Result<pb::RegisterNodeResponse>> register_with_group();
-  bool is_process_member() const;
-
-  Task<> supervise_heartbeats();
-  Task<> send_heartbeats(bool is_due);
-  Task<> send_heartbeat();
-  // Returns nothing if another thread has collected this one's heartbeat meanwhile.
-  Task<std::optional<pb::HeartbeatRequest>> collect_heartbeats();
-  Result<pb::HeartbeatRequest> answer_collection(const pb::CollectHeartbeatRequest& request);
-  void share_response(const pb::HeartbeatRequest& request, const Result<pb::HeartbeatResponse>& response,
-                      TimePoint send_time);
-  void apply_shared_response(const pb::ShareResponseRequest& request);
-  template <typename Request, typename Response>
-  void notify_thread(uint32_t thread_index, RpcMethod<Request, Response> method, const Request& request);
   Task<> monitor_coordinator();
-  void request_heartbeat();
-  // For events that many nodes observe at once. In a large cluster it delays the heartbeat and limits its rate.
-  void schedule_early_heartbeat(Duration max_delay, Duration min_interval);
   pb::ProbeNodeResponse answer_probe(const pb::ProbeNodeRequest& request);
   void handle_map_update(const pb::UpdateMapRequest& request);
   // Also receives the changes that other threads have applied.
   void update_map(const pb::MapDelta& delta = {});
-  pb::HeartbeatRequest make_heartbeat();
-  void apply_response(const pb::HeartbeatResponse& response, TimePoint send_time);
+  pb::HeartbeatRequest make_heartbeat(bool includes_report);
+  void apply_response(const Result<pb::HeartbeatResponse>& result);
   Task<> store_target_list(pb::TargetList list, uint64_t map_id);
   void record_versions(const pb::ClusterVersion& enabled, const pb::ClusterVersion& announced);
   void record_reference_time(int64_t unix_time_ms);
@@ -146,36 +130,18 @@ class Membership final : public ClusterView {
 
   uint64_t incarnation_ = 0;
   TimePoint contact_time_;
-  uint64_t heartbeat_sequence_ = 0;
-  uint64_t skewed_reading_count_ = 0;          // Consecutive.
-  std::vector<std::string> thread_addresses_;  // Of the group.
-  uint64_t known_round_ = 0;
-  bool is_follower_ = false;  // Another thread has sent this one's last heartbeat.
-  bool is_collecting_ = false;
-  bool has_lost_heartbeat_ = false;
-  Duration interval_;
-  Duration interval_extension_{};
-  Duration round_trip_time_{};
-  TimePoint last_heartbeat_time_;
-  TimePoint last_early_heartbeat_time_;
-  TimePoint early_heartbeat_time_;  // Of the scheduled one.
-  TimePoint next_report_time_;
+  uint64_t skewed_reading_count_ = 0;  // Consecutive.
   TimePoint next_warning_time_;
-  bool is_heartbeat_requested_ = false;
   bool is_departing_ = false;
   bool is_removed_ = false;
   bool may_exit_ = false;
-  Condition heartbeat_requested_;
-  Condition collected_;
-  Condition response_received_;
   Condition changed_;
 
   ControllerLocator locator_;
   LinkMonitor links_;
   Readiness readiness_;
   MapRelay map_relay_;
-  TaskScope notification_scope_;
-  TaskScope early_heartbeat_scope_;
+  HeartbeatSender heartbeats_;
   TaskScope target_list_scope_;
   TaskScope scope_;
 };
