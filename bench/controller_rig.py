@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import os
 import shutil
 import signal
 import sys
@@ -19,6 +20,7 @@ from support.ports import reserve_port_block
 from support.process import run_command, wait_until
 
 DOMAIN_COUNT = 16
+TARGETS_PER_PROCESS = 10
 RANGES_PER_GATEWAY = 48
 STATUS_INTERVAL_S = 0.25
 
@@ -30,20 +32,23 @@ class StubCluster(RigCluster):
         )
         self.options = options
         self.stub_gateways = [f"stub-gateway-{index}" for index in range(options.gateways)]
-        self.stub_domains = [f"stub-domain-{index}" for index in range(DOMAIN_COUNT)]
-        self.targets_per_domain = options.targets // DOMAIN_COUNT
+        self.stub_targets = [f"stub-domain-{index}" for index in range(options.targets // TARGETS_PER_PROCESS)]
 
     def make_node_command(self, name: str) -> list[str]:
+        # In a real cluster, no member competes with the controller and etcd for a processor.
+        is_server = name in ("controller", "etcd")
+        cores = self.options.server_cores if is_server else os.sched_getaffinity(0) - set(self.options.server_cores)
+        prefix = ["taskset", "--cpu-list", ",".join(map(str, cores))]
         if name == "etcd":
-            return super().make_node_command(name)
+            return [*prefix, *super().make_node_command(name)]
         command, _, index = (name, "", "0") if name == "controller" else name.rpartition("-")
-        return [str(PROGRAM), command, self.get_config_flag(), f"--index={index}", f"--count={self.targets_per_domain}"]
+        flags = [self.get_config_flag(), f"--index={index}", f"--count={TARGETS_PER_PROCESS}"]
+        return [*prefix, str(PROGRAM), command, *flags]
 
     def add_nodes(self, names: list[str]) -> None:
         self.start_nodes(names)
         node_count: int = sum(
-            self.targets_per_domain if name in self.stub_domains else name in self.stub_gateways
-            for name in self.processes
+            TARGETS_PER_PROCESS if name in self.stub_targets else name in self.stub_gateways for name in self.processes
         )
 
         def are_up() -> bool:
@@ -55,12 +60,13 @@ class StubCluster(RigCluster):
         self.stop_nodes(names)
         self.start_nodes(names)
 
-    def pause_node(self, name: str) -> None:
-        self.processes[name].send_signal(signal.SIGSTOP)
+    def pause_nodes(self, names: list[str]) -> None:
+        for name in names:
+            self.processes[name].send_signal(signal.SIGSTOP)
 
     def measure_phase(self, name: str, start_phase: Callable[[], None], expected_down_count: int = 0) -> None:
         """The phase has recovered when every range serves, and exactly the expected number of nodes is not up."""
-        node_count = len(self.stub_gateways) + DOMAIN_COUNT * self.targets_per_domain
+        node_count = len(self.stub_gateways) + TARGETS_PER_PROCESS * len(self.stub_targets)
         start_time = time.monotonic()
         start_phase()
         result: JsonObject = {"phase": name, "start_s": round(time.monotonic() - start_time, 1), "recovery_s": None}
@@ -71,12 +77,17 @@ class StubCluster(RigCluster):
             serving_count = sum(entry["state"] == "serving" for entry in status["ranges"])
             result |= {"up_count": up_count, "serving_count": serving_count}
             result |= {key: status[key] for key in ("failover_count", "planned_change_count")}
+            if self.options.trace:
+                codes = sorted({problem["code"] for problem in status["problems"]})
+                print(f"{time.monotonic() - start_time:.1f} {up_count=} {serving_count=} {codes}", file=sys.stderr)
             is_serving = serving_count == len(status["ranges"]) and (
                 expected_down_count > 0 or status["health"] == "ok"
             )
             if is_serving and up_count == node_count - expected_down_count:
                 result["recovery_s"] = round(time.monotonic() - start_time, 1)
         print(json.dumps(result | self.summarize_iterations(start_time)), flush=True)
+        if result["recovery_s"] is None:
+            sys.exit(f"phase={name} has not recovered within timeout={self.options.timeout} s")
         time.sleep(self.options.settle)
 
     def measure_steady_state(self) -> None:
@@ -92,20 +103,21 @@ class StubCluster(RigCluster):
 
 
 def measure_phases(cluster: StubCluster) -> None:
-    gateways, domains = cluster.stub_gateways, cluster.stub_domains
+    gateways, targets = cluster.stub_gateways, cluster.stub_targets
+    rack = targets[::DOMAIN_COUNT]
     cluster.start_nodes(["etcd"])
     cluster.create_cluster()
     cluster.start_nodes(["controller"])
-    for index, domain in enumerate(domains):
-        cluster.add_nodes([domain, *gateways[index :: len(domains)]])
+    for index in range(DOMAIN_COUNT):
+        cluster.add_nodes([*targets[index::DOMAIN_COUNT], *gateways[index::DOMAIN_COUNT]])
     cluster.stop_nodes(["controller"])
     run_command(PROGRAM, "stub-roots", cluster.get_config_flag(), f"--count={RANGES_PER_GATEWAY * len(gateways)}")
     cluster.measure_phase("first-assignment", lambda: cluster.start_nodes(["controller"]))
     cluster.measure_steady_state()
-    cluster.measure_phase("paused-gateway", lambda: cluster.pause_node(gateways[0]), expected_down_count=1)
+    cluster.measure_phase("paused-gateway", lambda: cluster.pause_nodes(gateways[:1]), expected_down_count=1)
     cluster.measure_phase("gateway-returns", lambda: cluster.restart_nodes(gateways[:1]))
-    cluster.measure_phase("lost-rack", lambda: cluster.pause_node(domains[0]), cluster.targets_per_domain)
-    cluster.measure_phase("rack-returns", lambda: cluster.restart_nodes(domains[:1]))
+    cluster.measure_phase("lost-rack", lambda: cluster.pause_nodes(rack), TARGETS_PER_PROCESS * len(rack))
+    cluster.measure_phase("rack-returns", lambda: cluster.restart_nodes(rack))
     cluster.measure_phase("new-controller", lambda: cluster.restart_nodes(["controller"]))
     cluster.measure_phase("all-gateways", lambda: cluster.restart_nodes(gateways))
 
@@ -113,9 +125,18 @@ def measure_phases(cluster: StubCluster) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--gateways", type=int, default=48, help=f"each has 16 threads and {RANGES_PER_GATEWAY} ranges")
-    parser.add_argument("--targets", type=int, default=320, help=f"a multiple of the {DOMAIN_COUNT} failure domains")
+    parser.add_argument("--targets", type=int, default=320, help=f"a multiple of {TARGETS_PER_PROCESS}")
     parser.add_argument("--timeout", type=float, default=60, help="seconds for each recovery")
     parser.add_argument("--settle", type=float, default=12, help="seconds between phases")
+    cores = sorted(os.sched_getaffinity(0))
+    parser.add_argument(
+        "--server-cores",
+        type=int,
+        nargs="+",
+        default=cores[: max(1, len(cores) // 4)],
+        help="for the controller and etcd",
+    )
+    parser.add_argument("--trace", action="store_true", help="print each status during a recovery")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     directory = Path(tempfile.mkdtemp(prefix="controller-rig-"))

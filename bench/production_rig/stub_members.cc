@@ -17,6 +17,7 @@ namespace zonestore::bench {
 namespace {
 
 constexpr uint32_t kThreadsPerGateway = 16;
+constexpr uint32_t kDomainCount = 16;
 constexpr uint64_t kIndexBytesPerRange = 740'000'000;
 constexpr double kRequestsPerRangePerSecond = 174;
 constexpr int kLogSegmentsPerRoot = 14;  // For a root of 3.4 KB.
@@ -168,11 +169,12 @@ Result<void> run_stub_gateway(EventLoop& loop, const Settings& settings, uint32_
   return run_members(loop, settings, std::move(configs));
 }
 
-Result<void> run_stub_domain(EventLoop& loop, const Settings& settings, uint32_t domain_index, uint32_t target_count) {
+Result<void> run_stub_domain(EventLoop& loop, const Settings& settings, uint32_t process_index, uint32_t target_count) {
   std::vector<MembershipConfig> configs(
-      target_count, {.role = pb::NODE_ROLE_TARGET, .failure_domain = fmt::format("domain-{}", domain_index)});
+      target_count,
+      {.role = pb::NODE_ROLE_TARGET, .failure_domain = fmt::format("domain-{}", process_index % kDomainCount)});
   for (uint32_t index = 0; index < target_count; ++index)
-    configs[index].name = AgedDataset::make_target_name((domain_index * target_count) + index);
+    configs[index].name = AgedDataset::make_target_name((process_index * target_count) + index);
   return run_members(loop, settings, std::move(configs));
 }
 

@@ -39,7 +39,7 @@ void ClusterMap::apply_delta(const pb::MapDelta& delta) {
 ReplicaState ClusterMap::get_replica_state(const pb::Replica& replica) const {
   const auto found = target_entries_->find(replica.target_id());
   if (found == target_entries_->end()) return ReplicaState::kUnreachable;
-  const pb::MapEntry::Target& target = found->second;
+  const pb::MapEntry::Target& target = *found->second;
   if (target.state() == pb::TARGET_STATE_LOST) return ReplicaState::kLost;
   if (target.state() != pb::TARGET_STATE_UP) return ReplicaState::kUnreachable;
   if (std::ranges::count(target.healthy_drive_ids(), replica.drive_id()) > 0) return ReplicaState::kHealthy;
@@ -58,11 +58,11 @@ void ClusterMap::apply_target(const pb::MapEntry::Target& entry) {
   if (const auto stored = target_entries_->find(entry.target_id()); stored != target_entries_->end()) {
     if (entry.state() == pb::TARGET_STATE_UNKNOWN) return;
     // A new controller starts the grace period again, which must not interrupt repair.
-    const bool has_timed_out = stored->second.state() == pb::TARGET_STATE_LOST && !stored->second.is_declared_lost();
+    const bool has_timed_out = stored->second->state() == pb::TARGET_STATE_LOST && !stored->second->is_declared_lost();
     if (has_timed_out && entry.state() == pb::TARGET_STATE_DOWN) return;
-    if (stored->second.SerializeAsString() == entry.SerializeAsString()) return;
+    if (stored->second->SerializeAsString() == entry.SerializeAsString()) return;
   }
-  target_entries_.edit_value()[entry.target_id()] = entry;
+  target_entries_.edit_value()[entry.target_id()] = std::make_shared<const pb::MapEntry::Target>(entry);
   TargetInfo& target = targets_.edit_value()[entry.target_id()];
   target = {.target_id = entry.target_id(),
             .name = entry.name(),
@@ -128,7 +128,9 @@ void ClusterMap::remove_unlisted_targets(const pb::MapEntries& list) {
   for (const pb::MapEntry& entry : list.entries()) listed_ids.insert(entry.target().target_id());
   const auto is_unlisted = [&](const auto& target) { return !listed_ids.contains(target.first); };
   if (std::ranges::none_of(*targets_, is_unlisted)) return;
-  std::erase_if(target_entries_.edit_value(), is_unlisted);
+  for (const auto& target : *targets_) {
+    if (is_unlisted(target)) target_entries_.edit_value().erase(target.first);
+  }
   topology_version_ += std::erase_if(targets_.edit_value(), is_unlisted);
 }
 

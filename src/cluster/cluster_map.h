@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
 #include <memory>
 #include <set>
@@ -56,7 +57,7 @@ class ClusterMap {
   uint64_t topology_version_ = 0;
   uint64_t gateway_change_count_ = 0;
   CopyOnWrite<std::map<uint32_t, TargetInfo>> targets_;
-  CopyOnWrite<std::map<uint32_t, pb::MapEntry::Target>> target_entries_;
+  CopyOnWrite<boost::container::flat_map<uint32_t, std::shared_ptr<const pb::MapEntry::Target>>> target_entries_;
   CopyOnWrite<std::vector<IndexedRoute>> routes_;
   CopyOnWrite<Revocations> revocations_;
 };

@@ -68,7 +68,7 @@ bool ControllerLocator::try_start_load() {
   if (!scope_.empty() || now < next_load_time_) return false;
   if (addresses_.empty()) return true;
   next_load_time_ = now + kReloadInterval + retry_delay_extension_;
-  return group_ == nullptr || group_->try_start_controller_load(now, next_load_time_);
+  return group_ == nullptr || group_->try_start_turn(ThreadGroup::Turn::kControllerLoad, now, next_load_time_);
 }
 
 Task<> ControllerLocator::load_addresses() {

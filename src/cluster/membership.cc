@@ -1,5 +1,7 @@
 #include "cluster/membership.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/log.h"
 #include "base/probe.h"
 #include "cluster/call_relay.h"
@@ -11,6 +13,8 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kRegistrationTimeout = 2s;
+constexpr Duration kMapFetchTimeout = 5s;  // Every gateway may request megabytes at once.
+constexpr Duration kMaxBroadcastDuration = 1s;
 constexpr Duration kTargetListTimeout = 1s;
 constexpr Duration kGroupPollInterval = 5ms;
 // Spreads the reports of a failure that every gateway observes. It adds to the failover time.
@@ -192,6 +196,27 @@ void Membership::update_map(const pb::MapDelta& delta) {
   if (map_.get_urgent_change_count() != change_count) changed_.notify_all();
 }
 
+Task<> Membership::fetch_map(pb::MapDelta delta) {
+  Runtime& runtime = environment_.runtime;
+  if (map_.get_change_count() > 0)
+    co_await runtime.sleep_for(std::min(kMaxBroadcastDuration, heartbeats_.get_interval_extension()));
+  update_map();
+  ThreadGroup* group = config_.group.get();
+  if (!map_.has_gap_before(delta) ||
+      (group != nullptr &&
+       !group->try_start_turn(ThreadGroup::Turn::kMapFetch, runtime.get_time(), runtime.get_time() + kMapFetchTimeout)))
+    co_return;
+  const absl::Cleanup end_turn = [group] {
+    if (group != nullptr) group->end_turn(ThreadGroup::Turn::kMapFetch);
+  };
+  ZS_PROBE("membership.map_fetched");
+  pb::FetchMapRequest request;
+  *request.mutable_version() = map_.get_version();
+  request.set_role(config_.role);
+  const auto update = co_await locator_.call_controller(kFetchMap, request, kMapFetchTimeout);
+  if (update && update->cluster_id() == identity_.cluster_id) handle_map_update(*update);
+}
+
 // A gateway that cannot write a root cannot take over a range.
 Task<> Membership::monitor_coordinator() {
   while (true) {
@@ -244,6 +269,8 @@ void Membership::apply_response(const Result<pb::HeartbeatResponse>& result) {
   may_exit_ = response.may_exit();
   record_versions(response.cluster_version(), response.announced_version());
   update_map(response.map());
+  if (response.has_map() && map_.has_gap_before(response.map()) && fetch_scope_.empty())
+    fetch_scope_.spawn(fetch_map(response.map()));
   if (halt_reason_ != response.halt_reason()) changed_.notify_all();
   halt_reason_ = response.halt_reason();
   for (const std::string& address : response.suspect_addresses()) links_.suspect_link(address);

@@ -105,6 +105,8 @@ class Membership final : public ClusterView {
   void handle_map_update(const pb::UpdateMapRequest& request);
   // Also receives the changes that other threads have applied.
   void update_map(const pb::MapDelta& delta = {});
+  // Requests the changes that precede `delta`, unless a broadcast brings them.
+  Task<> fetch_map(pb::MapDelta delta);
   pb::HeartbeatRequest make_heartbeat(bool includes_report);
   void apply_response(const Result<pb::HeartbeatResponse>& result);
   Task<> store_target_list(pb::TargetList list, uint64_t map_id);
@@ -142,6 +144,7 @@ class Membership final : public ClusterView {
   Readiness readiness_;
   MapRelay map_relay_;
   HeartbeatSender heartbeats_;
+  TaskScope fetch_scope_;
   TaskScope target_list_scope_;
   TaskScope scope_;
 };

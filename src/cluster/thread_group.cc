@@ -85,11 +85,16 @@ std::vector<std::string> ThreadGroup::get_controller_addresses() const {
   return controller_addresses_;
 }
 
-bool ThreadGroup::try_start_controller_load(TimePoint now, TimePoint next_time) {
+bool ThreadGroup::try_start_turn(Turn turn, TimePoint now, TimePoint end_time) {
   const std::scoped_lock lock(mutex_);
-  if (now < next_controller_load_time_) return false;
-  next_controller_load_time_ = next_time;
+  if (now < turn_end_times_[turn]) return false;
+  turn_end_times_[turn] = end_time;
   return true;
+}
+
+void ThreadGroup::end_turn(Turn turn) {
+  const std::scoped_lock lock(mutex_);
+  turn_end_times_.erase(turn);
 }
 
 }  // namespace zonestore

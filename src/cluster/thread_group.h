@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -21,6 +22,9 @@ class ThreadGroup {
     bool is_isolated = false;
     bool misses_owners = false;
   };
+
+  // Work that one thread does for all.
+  enum class Turn : uint8_t { kControllerLoad, kMapFetch };
 
   explicit ThreadGroup(size_t thread_count) : addresses_(thread_count), is_late_(thread_count) {}
 
@@ -48,8 +52,10 @@ class ThreadGroup {
 
   void set_controller_addresses(std::vector<std::string> addresses);
   std::vector<std::string> get_controller_addresses() const;
-  // Succeeds for one thread, and then for none until `next_time`.
-  bool try_start_controller_load(TimePoint now, TimePoint next_time);
+
+  // Succeeds for one thread, and then for none until `end_time` or end_turn().
+  bool try_start_turn(Turn turn, TimePoint now, TimePoint end_time);
+  void end_turn(Turn turn);
 
  private:
   mutable std::mutex mutex_;
@@ -61,7 +67,7 @@ class ThreadGroup {
   TimePoint round_time_;
   LinkCheck link_check_;
   std::vector<std::string> controller_addresses_;
-  TimePoint next_controller_load_time_;
+  std::map<Turn, TimePoint> turn_end_times_;
 };
 
 }  // namespace zonestore

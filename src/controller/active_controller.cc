@@ -20,7 +20,9 @@ namespace {
 constexpr Duration kMaxPlannedChangeDuration = 3s;  // A longer one degrades the health.
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kSummaryIntervalPerRange = 40us;  // Exceeds a tick from 2,500 ranges on.
-constexpr size_t kMaxImmediateDeltaSize = 64;        // In map entries.
+// A heartbeat is cancelled by the next one and has a short timeout, so a large delta in its reply would be sent again
+// and again. See journal/control-plane-recovery.md.
+constexpr size_t kMaxHeartbeatDeltaBytes = 32 << 10;
 // After an outage of etcd itself, the gateways need this long to notice that it has ended.
 constexpr Duration kCoordinatorRecoveryTime = 4s;
 // The watermarks of drives that a target no longer reports are kept up to this count, in case the drives return.
@@ -62,7 +64,7 @@ Task<> ActiveController::manage_cluster() {
   scope_.spawn(registry_.persist_loss_states());
   scope_.spawn(upgrade_.continue_finalization());
   scope_.spawn(target_list_publisher_.publish_changes());
-  scope_.spawn(settle_drive_replacements(state_));
+  scope_.spawn(settle_drive_replacements(state_, summary_));
   scope_.spawn(balancer_.balance_ranges());
   Runtime& runtime = state_.environment.runtime;
   TimePoint tick_time = runtime.get_time();
@@ -72,7 +74,6 @@ Task<> ActiveController::manage_cluster() {
     scope_.spawn(broadcaster_.broadcast_changes(role));
   }
   while (!was_halt_cleared_) {
-    publish_targets(state_);
     assigner_.assign_ranges();
     co_await state_.assignment_needed.wait_until(runtime, tick_time + kTickInterval);
     if (runtime.get_time() < tick_time + kTickInterval) continue;
@@ -177,8 +178,10 @@ Task<Result<pb::HeartbeatResponse>> ActiveController::handle_heartbeat(pb::Heart
     if (find_sender(request) == nullptr) co_await runtime.sleep_for(kPollInterval);  // Limits the reads of etcd.
   }
 
-  // After a restart of the controller or of all gateways, hundreds of threads need the whole map at once.
-  if (state_.map.estimate_delta_size(request.map_version()) > kMaxImmediateDeltaSize) co_await runtime.wait_for_step();
+  // Before the finalization, the reply may have the whole map.
+  if (!is_feature_enabled(state_.cluster_version, Feature::kProcessMembers) &&
+      request.map_version().map_id() != state_.map.get_version().map_id())
+    co_await runtime.wait_for_step();
   if (has_ended_) co_return make_error(ErrorCode::kNotOwner, "controller term={} has ended", state_.term);
   if (const Member* member = find_sender(request)) co_return make_response(*member, request);
   if (state_.halt_reason.empty()) {
@@ -189,6 +192,11 @@ Task<Result<pb::HeartbeatResponse>> ActiveController::handle_heartbeat(pb::Heart
   pb::HeartbeatResponse response;
   response.set_halt_reason(state_.halt_reason);
   co_return response;
+}
+
+Task<Result<pb::UpdateMapRequest>> ActiveController::fetch_map(pb::FetchMapRequest request) {
+  co_await state_.environment.runtime.wait_for_step();
+  co_return make_map_update(state_, request.version(), request.role());
 }
 
 void ActiveController::record_heartbeats(Member& sender, const pb::HeartbeatRequest& request) {
@@ -258,7 +266,9 @@ pb::HeartbeatResponse ActiveController::make_response(const Member& member, cons
   response.set_term(state_.term);
   response.set_cluster_id(state_.cluster_id);
   upgrade_.fill_response(response);
-  *response.mutable_map() = state_.map.make_delta(request.map_version(), member.role);
+  const bool may_fetch_map = is_feature_enabled(state_.cluster_version, Feature::kProcessMembers);
+  *response.mutable_map() =
+      state_.map.make_delta(request.map_version(), member.role, may_fetch_map ? kMaxHeartbeatDeltaBytes : SIZE_MAX);
   *response.mutable_directives() = make_directives(member);
   if (member.role == pb::NODE_ROLE_GATEWAY && (request.has_report() || request.other_threads_size() > 0)) {
     pb::ClusterSpace& space = *response.mutable_directives()->mutable_space();

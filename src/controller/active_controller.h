@@ -27,6 +27,7 @@ class ActiveController {
 
   Task<Result<pb::RegisterNodeResponse>> register_node(pb::RegisterNodeRequest request);
   Task<Result<pb::HeartbeatResponse>> handle_heartbeat(pb::HeartbeatRequest request);
+  Task<Result<pb::UpdateMapRequest>> fetch_map(pb::FetchMapRequest request);
   Task<Result<pb::ClusterStatus>> get_status(pb::GetClusterStatusRequest request);
   Task<Result<pb::AdministerNodeResponse>> administer_node(pb::AdministerNodeRequest request);
   Task<Result<pb::FinalizeUpgradeResponse>> finalize_upgrade(pb::FinalizeUpgradeRequest request);

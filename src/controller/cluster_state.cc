@@ -215,11 +215,7 @@ bool ClusterState::is_responsive(const Member& member) const {
 }
 
 size_t ClusterState::count_overdue_nodes() const {
-  std::set<uint32_t> node_ids;
-  for (const auto& [id, member] : members) {
-    if (member.liveness != Liveness::kDown && is_overdue(member)) node_ids.insert(id.node_id);
-  }
-  return node_ids.size();
+  return count_nodes([&](const Member& member) { return member.liveness != Liveness::kDown && is_overdue(member); });
 }
 
 bool ClusterState::has_unreachable_target(const Member& member) const {

@@ -183,6 +183,16 @@ struct ClusterState {
   bool is_overdue(const Member& member, Duration tolerance = {}) const;
   // Returns whether `member` is up, and no later than one or two retransmissions would explain.
   bool is_responsive(const Member& member) const;
+  // Counts the nodes with a member that `matches`.
+  size_t count_nodes(const auto& matches) const {
+    size_t node_count = 0;
+    for (uint32_t counted_id = 0; const auto& [id, member] : members) {
+      if (id.node_id == counted_id || !matches(member)) continue;
+      counted_id = id.node_id;
+      ++node_count;
+    }
+    return node_count;
+  }
   // Counts the nodes with a member that is overdue and not down.
   size_t count_overdue_nodes() const;
   // Returns whether `member` cannot reach a target that sends heartbeats and that is not excluded.

@@ -14,6 +14,7 @@ ControllerNode::ControllerNode(NodeEnvironment environment, ControllerConfig con
       dispatcher_(environment.transport) {
   forward_method(kRegisterNode, &ActiveController::register_node);
   forward_method(kHeartbeat, &ActiveController::handle_heartbeat);
+  forward_method(kFetchMap, &ActiveController::fetch_map);
   forward_method(kGetClusterStatus, &ActiveController::get_status);
   forward_method(kAdministerNode, &ActiveController::administer_node);
   forward_method(kFinalizeUpgrade, &ActiveController::finalize_upgrade);

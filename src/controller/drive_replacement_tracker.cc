@@ -4,17 +4,15 @@
 
 #include "cluster/drive_replacements.h"
 #include "cluster/node_id.h"
-#include "controller/cluster_summary.h"
 
 namespace zonestore {
 
-Task<> settle_drive_replacements(ClusterState& state) {
+Task<> settle_drive_replacements(ClusterState& state, const ClusterSummary& last_summary) {
   Coordinator& coordinator = state.environment.coordinator;
   while (true) {
     co_await state.environment.runtime.sleep_for(kTickInterval);
-    co_await state.environment.runtime.wait_for_step();
     const uint64_t start_count = state.target_start_count;
-    if (start_count == state.settled_target_start_count || !summarize_cluster(state).is_fully_replicated()) continue;
+    if (start_count == state.settled_target_start_count || !last_summary.is_fully_replicated()) continue;
     Result<DriveReplacements> replacements = co_await DriveReplacements::read_record(coordinator);
     if (!replacements) continue;
     const bool has_withheld_target = absl::c_any_of(replacements->get_targets(), [&](const auto& target) {

@@ -127,14 +127,11 @@ void FailureDetector::update_heartbeat_intervals() {
 
 // Nodes that have been down for long, or that announced their departure, say nothing about this controller's network.
 bool FailureDetector::hears_most_nodes() const {
-  std::set<uint32_t> expected_nodes;
-  std::set<uint32_t> responsive_nodes;
-  for (const auto& [id, member] : state_.members) {
-    if (member.is_departing || has_exceeded_grace_period(state_, member)) continue;
-    expected_nodes.insert(id.node_id);
-    if (!state_.is_overdue(member)) responsive_nodes.insert(id.node_id);
-  }
-  return 2 * responsive_nodes.size() >= expected_nodes.size();
+  const auto is_expected = [&](const Member& member) {
+    return !member.is_departing && !has_exceeded_grace_period(state_, member);
+  };
+  const auto is_heard = [&](const Member& member) { return is_expected(member) && !state_.is_overdue(member); };
+  return 2 * state_.count_nodes(is_heard) >= state_.count_nodes(is_expected);
 }
 
 bool FailureDetector::is_running_unheard(const Member& member) const {
@@ -337,6 +334,7 @@ void FailureDetector::set_liveness(Member& member, Liveness liveness, std::strin
   if (liveness == Liveness::kUp) member.next_probe_time = state_.uptime;
   log_info("node={} thread_index={} is {}: {}", state_.nodes.at(member.id.node_id).record.name(),
            member.id.thread_index, liveness == Liveness::kUp ? "up" : "down", reason);
+  publish_target(state_, member.id.node_id);
   state_.assignment_needed.notify_all();
 }
 

@@ -11,6 +11,15 @@ constexpr int kMaxUpdatesPerIntervalExtension = 16;
 
 }  // namespace
 
+pb::UpdateMapRequest make_map_update(const ClusterState& state, const pb::MapVersion& base_version, pb::NodeRole role) {
+  pb::UpdateMapRequest update;
+  update.set_cluster_id(state.cluster_id);
+  update.set_term(state.term);
+  update.set_controller_address(state.environment.transport.get_address());
+  *update.mutable_map() = state.map.make_delta(base_version, role);
+  return update;
+}
+
 Task<> MapBroadcaster::broadcast_changes(pb::NodeRole role) {
   pb::MapVersion version;
   while (true) {
@@ -23,18 +32,14 @@ Task<> MapBroadcaster::broadcast_changes(pb::NodeRole role) {
 
 pb::UpdateMapRequest MapBroadcaster::make_update(const pb::MapVersion& base_version, pb::NodeRole role) const {
   std::vector<const Member*> recipients;
+  std::vector<const Member*> suspects;
   for (const auto& [id, member] : state_.members) {
-    const bool is_running = member.liveness != Liveness::kDown || !state_.is_overdue(member);
-    if (member.role == role && is_running) recipients.push_back(&member);
+    const bool is_overdue = state_.is_overdue(member);
+    if (member.role != role || (member.liveness == Liveness::kDown && is_overdue)) continue;
+    (member.is_reported || member.is_excluded || is_overdue ? suspects : recipients).push_back(&member);
   }
-  std::ranges::sort(recipients, {}, [&](const Member* member) {
-    return std::pair(member->is_reported || member->is_excluded || state_.is_overdue(*member), member->id);
-  });
-  pb::UpdateMapRequest update;
-  update.set_cluster_id(state_.cluster_id);
-  update.set_term(state_.term);
-  update.set_controller_address(state_.environment.transport.get_address());
-  *update.mutable_map() = state_.map.make_delta(base_version, role);
+  recipients.insert(recipients.end(), suspects.begin(), suspects.end());
+  pb::UpdateMapRequest update = make_map_update(state_, base_version, role);
   const bool has_shared_maps = is_feature_enabled(state_.cluster_version, Feature::kProcessMembers);
   boost::unordered_flat_set<uint32_t> node_ids;
   for (const Member* member : recipients) {

@@ -5,6 +5,9 @@
 
 namespace zonestore {
 
+// Returns the changes after `base_version`, without recipients.
+pb::UpdateMapRequest make_map_update(const ClusterState& state, const pb::MapVersion& base_version, pb::NodeRole role);
+
 // Sends each change of the map through a tree of the members, so its cost to the controller does not grow with their
 // number. The first update of a term has the complete map, and tells the members which controller is active.
 class MapBroadcaster {

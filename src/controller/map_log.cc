@@ -17,10 +17,11 @@ void MapLog::publish_entry(pb::MapEntry entry) {
   pb::MapEntries list;
   *list.add_entries() = std::move(entry);
   std::string bytes = list.SerializeAsString();
-  if (version != 0 && entries_.at(version).bytes == bytes) return;
-  entries_.erase(version);
+  Entries& entries = get_entries(kind);
+  if (version != 0 && entries.at(version) == bytes) return;
+  entries.erase(version);
   version = advance_version(kind);
-  entries_[version] = {std::move(bytes), kind == pb::MapEntry::kTarget};
+  entries[version] = std::move(bytes);
 }
 
 void MapLog::remove_target(uint32_t target_id) {
@@ -29,20 +30,24 @@ void MapLog::remove_target(uint32_t target_id) {
   removal_version_ = advance_version(pb::MapEntry::kTarget);
 }
 
-pb::MapDelta MapLog::make_delta(const pb::MapVersion& known, pb::NodeRole role) const {
+pb::MapDelta MapLog::make_delta(const pb::MapVersion& known, pb::NodeRole role, size_t max_bytes) const {
   pb::MapDelta delta;
   *delta.mutable_version() = version_;
   delta.set_is_complete(!is_at_least(known, removal_version_));
   delta.set_base_version(delta.is_complete() ? 0 : known.version());
-  for (auto entry = entries_.upper_bound(delta.base_version()); entry != entries_.end(); ++entry) {
-    if (role == pb::NODE_ROLE_GATEWAY || entry->second.is_target) delta.mutable_entries()->append(entry->second.bytes);
-  }
+  std::string& bytes = *delta.mutable_entries();
+  const auto append_changes = [&](const Entries& entries) {
+    for (auto entry = entries.upper_bound(delta.base_version()); entry != entries.end() && bytes.size() <= max_bytes;
+         ++entry)
+      bytes += entry->second;
+  };
+  append_changes(target_entries_);
+  if (role == pb::NODE_ROLE_GATEWAY) append_changes(gateway_entries_);
+  if (bytes.size() <= max_bytes) return delta;
+  delta.clear_entries();
+  delta.clear_is_complete();
+  delta.set_base_version(version_.version());
   return delta;
-}
-
-size_t MapLog::estimate_delta_size(const pb::MapVersion& known) const {
-  if (!is_at_least(known, removal_version_)) return entries_.size();
-  return std::min(entries_.size(), version_.version() - known.version());
 }
 
 bool MapLog::has_urgent_change(const pb::MapVersion& known, pb::NodeRole role) const {
@@ -50,7 +55,7 @@ bool MapLog::has_urgent_change(const pb::MapVersion& known, pb::NodeRole role) c
 }
 
 void MapLog::remove_entry(EntryId id) {
-  if (const auto removed = entry_versions_.extract(id)) entries_.erase(removed.mapped());
+  if (const auto removed = entry_versions_.extract(id)) get_entries(id.first).erase(removed.mapped());
 }
 
 uint64_t MapLog::advance_version(pb::MapEntry::ValueCase kind) {

@@ -23,9 +23,8 @@ class MapLog {
   void remove_route(uint64_t range_id) { remove_entry({pb::MapEntry::kRoute, range_id}); }
   void remove_target(uint32_t target_id);
 
-  pb::MapDelta make_delta(const pb::MapVersion& known, pb::NodeRole role) const;
-  // An upper bound on the entries of that delta.
-  size_t estimate_delta_size(const pb::MapVersion& known) const;
+  // If the changes exceed `max_bytes`, returns the empty delta from the current version.
+  pb::MapDelta make_delta(const pb::MapVersion& known, pb::NodeRole role, size_t max_bytes = SIZE_MAX) const;
   // Free space alone is not urgent.
   bool has_urgent_change(const pb::MapVersion& known, pb::NodeRole role) const;
   Condition& get_change_condition(pb::NodeRole role) {
@@ -37,13 +36,13 @@ class MapLog {
 
  private:
   using EntryId = std::pair<pb::MapEntry::ValueCase, uint64_t>;
-  struct EncodedEntry {
-    std::string bytes;  // A pb::MapEntries with one element.
-    bool is_target = false;
-  };
+  using Entries = absl::btree_map<uint64_t, std::string>;  // By version. Each is a pb::MapEntries with one element.
 
   bool is_at_least(const pb::MapVersion& known, uint64_t version) const {
     return known.map_id() == version_.map_id() && known.version() >= version;
+  }
+  Entries& get_entries(pb::MapEntry::ValueCase kind) {
+    return kind == pb::MapEntry::kTarget ? target_entries_ : gateway_entries_;
   }
   void remove_entry(EntryId id);
   uint64_t advance_version(pb::MapEntry::ValueCase kind);
@@ -52,7 +51,8 @@ class MapLog {
   uint64_t topology_version_ = 0;
   uint64_t urgent_version_ = 0;
   uint64_t removal_version_ = 0;  // A node with an older map gets a complete one.
-  absl::btree_map<uint64_t, EncodedEntry> entries_;
+  Entries target_entries_;
+  Entries gateway_entries_;  // Targets do not receive them.
   std::map<EntryId, uint64_t> entry_versions_;
   Condition topology_changed_;
   Condition topology_or_route_changed_;

@@ -10,11 +10,9 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kFirstHeartbeatTimeout = 200ms;
-// Half of the 10 s in which ranges must serve again.
-constexpr Duration kMassRestartTimeout = 5s;
-// It applies after all gateways were absent, however few the ranges are. A thread that took most of them would need
-// longer for their backlog.
-constexpr Duration kTotalRestartTimeout = 1s;
+// After an outage, the other gateways are awaited for this long per range that a thread would otherwise take.
+constexpr Duration kReturnTimeoutPerRange = 200ms;
+constexpr Duration kMaxReturnTimeout = 5s;  // Half of the 10 s in which ranges must serve again.
 constexpr size_t kMaxConcentrationFactor = 4;
 constexpr size_t kSafeRangesPerThread = 16;
 
@@ -70,7 +68,10 @@ bool are_most_threads_absent(const ClusterState& state) {
 
 std::vector<RangeEntry*> OwnerSelection::select_owners(std::vector<RangeEntry*> ranges, size_t max_count) {
   // While the outage lasts, a range that fails again must not wait for the same gateways again.
-  if (ranges.empty() && outage_end_time_ && !are_most_threads_absent(state_)) outage_end_time_.reset();
+  if (ranges.empty() && outage_end_time_ && !are_most_threads_absent(state_)) {
+    is_in_outage_ = false;
+    outage_end_time_.reset();
+  }
   if (ranges.empty() || awaits_first_heartbeats(state_)) return {};
   estimate_unknown_sizes(state_, ranges);
   std::ranges::sort(ranges, std::greater(), [](const RangeEntry* range) {
@@ -102,19 +103,18 @@ std::vector<RangeEntry*> OwnerSelection::select_owners(std::vector<RangeEntry*> 
 
 LoadModel::Limits OwnerSelection::compute_limits(size_t available_thread_count) {
   const auto [thread_count, absent_count] = count_threads(state_);
-  const bool is_outage = absent_count >= kMaxConcentrationFactor * available_thread_count &&
-                         state_.ranges.size() > kSafeRangesPerThread * available_thread_count;
-  if (available_thread_count == 0) {
-    outage_end_time_.reset();
-  } else if (is_outage && !outage_end_time_) {
+  LoadModel::Limits limits{.may_exceed_memory_limit = absent_count == 0};
+  is_in_outage_ |= absent_count >= kMaxConcentrationFactor * available_thread_count &&
+                   state_.ranges.size() > kSafeRangesPerThread * available_thread_count;
+  if (available_thread_count == 0) outage_end_time_.reset();
+  if (available_thread_count == 0 || !is_in_outage_) return limits;
+  if (!outage_end_time_) {
     ZS_PROBE("controller.gateways_awaited");
     outage_end_time_ = state_.uptime;
   }
-  if (std::exchange(has_no_threads_, available_thread_count == 0) && !has_no_threads_)
-    total_restart_deadline_ = state_.uptime + kTotalRestartTimeout;
-  LoadModel::Limits limits{.may_exceed_memory_limit = absent_count == 0};
-  if (available_thread_count > 0 && (state_.uptime < total_restart_deadline_ ||
-                                     (outage_end_time_ && state_.uptime - *outage_end_time_ < kMassRestartTimeout)))
+  const Duration timeout =
+      kReturnTimeoutPerRange * std::ssize(state_.ranges) / static_cast<int64_t>(available_thread_count);
+  if (state_.uptime - *outage_end_time_ < std::min(timeout, kMaxReturnTimeout))
     limits.max_ranges_per_thread = (state_.ranges.size() + thread_count - 1) / thread_count;
   return limits;
 }

@@ -19,9 +19,8 @@ class OwnerSelection {
   LoadModel::Limits compute_limits(size_t available_thread_count);
 
   ClusterState& state_;
+  bool is_in_outage_ = false;
   std::optional<Duration> outage_end_time_;  // The uptime at which the first gateway was back.
-  bool has_no_threads_ = false;
-  Duration total_restart_deadline_{};
 };
 
 }  // namespace zonestore

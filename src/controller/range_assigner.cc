@@ -9,14 +9,15 @@
 #include "controller/root_partition.h"
 #include "protocol/keys.h"
 #include "protocol/range_methods.h"
-#include "protocol/stall_reason.h"
 
 namespace zonestore {
 namespace {
 
 constexpr size_t kMaxBatchSize = 16;
+constexpr size_t kMinPassSize = 128;
+constexpr size_t kMinSlotsPerBatch = 3;
 // Each pass visits every range, so the number of passes in which all of them get an owner must not grow with theirs.
-constexpr size_t kMaxPassCount = 16;
+constexpr size_t kMaxPassCount = 8;
 // About ten times the CPU time of a pass.
 constexpr Duration kPassIntervalPerRange = 10us;
 constexpr Duration kOpenTimeout = 400ms;
@@ -47,8 +48,7 @@ bool awaits_restarted_thread(const ClusterState& state, const RangeEntry& range)
 bool is_stall_excused(const ClusterState& state, const RangeEntry& range) {
   if (awaits_absent_replicas(state, range)) return true;
   // Freeing a zone needs the whole index, whose load and rewrite a new owner would start again.
-  const bool awaits_load = !range.report.is_index_loaded() && range.report.stall_reason() == kZoneShortageReason;
-  if (!awaits_load && range.report.stall_reason() != kIndexRewriteReason) return false;
+  if (!range.report.awaits_index()) return false;
   const Member* owner = state.find_owner(range);
   return owner != nullptr && !state.has_unreachable_target(*owner) && !owner->lacks_coordinator;
 }
@@ -100,6 +100,7 @@ void RangeAssigner::record_report(const Member& owner, const pb::RangeReport& re
     range->report.set_scrub_id(report.scrub_id());
     range->report.set_stalled_ms(report.stalled_ms());
     range->report.set_stall_reason(report.stall_reason());
+    range->report.set_awaits_index(report.awaits_index());
     *range->report.mutable_awaited_replicas() = report.awaited_replicas();
   }
   if (report.stalled_ms() * 1ms < range->excused_stall) range->excused_stall = {};
@@ -179,7 +180,7 @@ void RangeAssigner::run_assignment_pass() {
     }
   }
   has_backlog_ = !failed_ranges.empty();
-  const size_t max_count = std::max(kMaxConcurrentAssignmentCount, state_.ranges.size() / kMaxPassCount);
+  const size_t max_count = std::max(kMinPassSize, state_.ranges.size() / kMaxPassCount);
   if (!state_.halt_reason.empty() || pending_count > max_count / 2) return;
 
   const std::vector<RangeEntry*> ranges = selection_.select_owners(std::move(failed_ranges), max_count - pending_count);
@@ -209,7 +210,7 @@ Task<> RangeAssigner::assign_batch(std::vector<Assignment> batch) {
 }
 
 Task<Result<void>> RangeAssigner::commit_assignments(std::vector<Assignment> batch) {
-  const Semaphore::Permit permit = co_await assignment_slots_.acquire(batch.size());
+  const Semaphore::Permit permit = co_await assignment_slots_.acquire(std::max(batch.size(), kMinSlotsPerBatch));
   std::vector<std::string> keys;
   keys.reserve(batch.size());
   for (const Assignment& assignment : batch) keys.push_back(make_root_key(assignment.range_id));

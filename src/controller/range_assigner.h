@@ -57,7 +57,7 @@ class RangeAssigner {
   Task<Result<void>> commit_roots(CoordinatorTransaction transaction, std::vector<pb::RangeRoot> roots);
   Task<> open_range(pb::OpenRangeRequest request);
 
-  static constexpr size_t kMaxConcurrentAssignmentCount = 128;  // Bounds the calls to etcd.
+  static constexpr size_t kMaxConcurrentAssignmentCount = 384;  // Bounds the calls to etcd, and their size.
 
   ClusterState& state_;
   Election& election_;

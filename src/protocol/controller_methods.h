@@ -15,6 +15,7 @@ inline constexpr RpcMethod<pb::AdministerNodeRequest, pb::AdministerNodeResponse
     303, RpcLane::kControl, false};
 inline constexpr RpcMethod<pb::FinalizeUpgradeRequest, pb::FinalizeUpgradeResponse> kFinalizeUpgrade{330};
 inline constexpr RpcMethod<pb::SetCodingPolicyRequest, pb::SetCodingPolicyResponse> kSetCodingPolicy{335};
+inline constexpr RpcMethod<pb::FetchMapRequest, pb::UpdateMapRequest> kFetchMap{342, RpcLane::kBulk};
 
 // Served by every gateway thread, target and controller.
 inline constexpr RpcMethod<pb::ProbeNodeRequest, pb::ProbeNodeResponse> kProbeNode{304};

@@ -6,7 +6,6 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "protocol/stall_reason.h"
 #include "segment/target_monitor.h"
 
 namespace zonestore {
@@ -257,9 +256,14 @@ Duration LogSpace::get_stall_duration() const {
   return stall_start_time_ && !waiters_.empty() ? services_.runtime.get_time() - *stall_start_time_ : Duration();
 }
 
+bool LogSpace::lacks_overflow_zones() const {
+  return supplier_.get_shortage_reason().empty() && request_ && services_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW);
+}
+
 std::string LogSpace::get_stall_reason() const {
   if (!supplier_.get_shortage_reason().empty()) return supplier_.get_shortage_reason();
-  if (request_ && services_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW)) return kZoneShortageReason;
+  // A controller of 0.3.0 compares this text, and the one that Range::make_report() puts in its place.
+  if (lacks_overflow_zones()) return "fewer than three responsive failure domains have free zones";
   return "no three targets have stored the log's records";
 }
 

@@ -57,6 +57,8 @@ class LogSpace final : public ReservedSpace {
   // How long writes have failed to get space for another reason than a full cluster.
   Duration get_stall_duration() const;
   std::string get_stall_reason() const;
+  // Returns whether the log must borrow a zone, and cannot.
+  bool lacks_overflow_zones() const;
 
  private:
   struct SegmentRequest {

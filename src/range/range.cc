@@ -4,7 +4,6 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "protocol/stall_reason.h"
 #include "range/chunk_moves.h"
 #include "range/key_sampler.h"
 #include "range/rebuild_guard.h"
@@ -321,8 +320,11 @@ pb::RangeReport Range::make_report() const {
   report.set_stalled_ms(stall_duration / 1ms);
   if (stall_duration > 250ms) report.set_stall_reason(parts_->log.get_stall_reason());
   report.set_coding_policy_version(parts_->checkpoint_store.get_coding_policy().version());
-  if (report.stall_reason() == kZoneShortageReason && parts_->compactor.is_rewriting_tables())
-    report.set_stall_reason(kIndexRewriteReason);
+  if (stall_duration > 250ms && parts_->log_space.lacks_overflow_zones()) {
+    const bool is_rewriting = parts_->compactor.is_rewriting_tables();
+    report.set_awaits_index(is_rewriting || !parts_->state.get_index().has_exact_usage());
+    if (is_rewriting) report.set_stall_reason("the index is being rewritten to free zones");
+  }
   report.set_request_count(parts_->request_count);
   report.set_written_bytes(parts_->written_bytes);
   report.set_higher_key_share(parts_->key_sampler.compute_higher_key_share());
