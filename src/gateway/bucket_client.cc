@@ -104,9 +104,9 @@ Task<Result<pb::StageCopiesResponse>> BucketClient::stage_copies(std::string_vie
   return ranges_->stage_copies(request, caller_);
 }
 
-Task<Result<void>> BucketClient::admit_body(std::string_view object_key) {
+Task<Result<void>> BucketClient::request_grant(std::string_view object_key) {
   if (!bucket_) co_return {};
-  co_return co_await ranges_->admit_body(make_index_key(bucket_->bucket_id(), object_key), caller_);
+  co_return co_await ranges_->request_grant(make_index_key(bucket_->bucket_id(), object_key), caller_);
 }
 
 }  // namespace zonestore

@@ -27,8 +27,8 @@ class BucketClient {
   ReadyOrTask<Result<void>> try_send_write(std::string_view object_key, WriteRequest& request, WriteResponse& response);
   void bind_to_bucket() { is_bound_ = true; }
   void stop_reporting_generation() { generation_ = nullptr; }
-  // See RangeClient::admit_body().
-  Task<Result<void>> admit_body(std::string_view object_key);
+  // See RangeClient::request_grant().
+  Task<Result<void>> request_grant(std::string_view object_key);
   // See RangeClient::stage_copies(). It sets the key and the bucket generation. Requires: a request has succeeded.
   Task<Result<pb::StageCopiesResponse>> stage_copies(std::string_view object_key, pb::StageCopiesRequest& request);
   bool can_stage_copies() const { return ranges_->can_stage_copies(); }

@@ -105,7 +105,7 @@ struct GatewayNode::Components {
                                   maintenance.apply_directives(directives);
                                   segments.scrub_id = directives.scrub_id();
                                   segments.is_scrub_shallow = directives.is_scrub_shallow();
-                                  ranges.set_gateway_thread_count(directives.space().gateway_thread_count());
+                                  host.set_gateway_thread_count(directives.space().gateway_thread_count());
                                 });
     // The ranges' own tasks outlive `ranges`, so they must not call it.
     scope.spawn(maintenance.get_lifecycle_rules().serve_confirmations(

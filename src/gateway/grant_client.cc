@@ -46,10 +46,6 @@ Task<> GrantClient::poll_grants() {
     }
     for (const uint64_t write_id : reply->message.refused_write_ids())
       deliver_decision(write_id, make_error(ErrorCode::kOverloaded, "{}", kOverloadedOwnerReason));
-    for (const pb::PollGrantsResponse::Retry& retry : reply->message.retries()) {
-      for (auto [entry, end] = requests_.equal_range(retry.write_id()); entry != end; ++entry)
-        entry->second->age = static_cast<int64_t>(retry.age_ms()) * 1ms;
-    }
     admission_count_ = reply->message.admission_count();
   }
   take_next_poll();

@@ -23,17 +23,15 @@ class GrantClient {
     Request& operator=(const Request&) = delete;
     ~Request();
 
-    // Whether the owner has confirmed the receipt of the ticket.
-    bool is_queued() const { return client_.reply_count_ > poll_index_; }
-
     // Errors: kOverloaded, kUnavailable.
     std::optional<Result<void>> decision;
     Condition decided;
-    Duration age{};  // Of the first attempt when this one began, once the owner has reported it.
 
    private:
     friend class GrantClient;
 
+    // Whether the owner has confirmed the receipt of the ticket.
+    bool is_queued() const { return client_.reply_count_ > poll_index_; }
     void set_decision(Result<void> result) {
       decision = std::move(result);
       decided.notify_all();

@@ -59,14 +59,12 @@ Task<> GrantServer::serve_ticket(pb::WriteTicket ticket, std::shared_ptr<Sender>
     sender->response.add_refused_write_ids(write_id);
     co_return;
   }
-  const Duration poll_wait = static_cast<int64_t>(ticket.wait_us()) * 1us;
-  WriteQueue::Entry entry(
-      queue_, {.id = write_id, .credential_hash = ticket.credential_hash(), .size{ticket.payload_size()}}, poll_wait);
-  if (const Duration age = runtime_.get_time() - entry.time; entry.is_linked() && age > poll_wait) {
-    pb::PollGrantsResponse::Retry& retry = *sender->response.add_retries();
-    retry.set_write_id(write_id);
-    retry.set_age_ms(age / 1ms);
-  }
+  WriteQueue::Entry entry(queue_,
+                          {.id = write_id,
+                           .credential_hash = ticket.credential_hash(),
+                           .size{ticket.payload_size()},
+                           .may_be_shed = ticket.may_be_shed()},
+                          static_cast<int64_t>(ticket.wait_us()) * 1us);
   sender->tickets.emplace(write_id, &entry);
   ++ticket_count_;
   const auto is_sender_polling = [&] { return runtime_.get_time() - sender->poll_time < WriteQueue::kGrantTimeout; };

@@ -8,8 +8,7 @@
 namespace zonestore {
 
 // Enters the tickets of senders in an owner thread's WriteQueue, and tells each GrantClient of the decisions.
-// The sender decides when a ticket has waited too long, so a retry need not leave the queue for a round trip.
-// The tickets of one that stops polling are refused.
+// The tickets of a sender that stops polling are refused.
 class GrantServer {
  public:
   GrantServer(Runtime& runtime, WriteQueue& queue) : runtime_(runtime), queue_(queue) {}

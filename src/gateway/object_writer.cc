@@ -56,7 +56,7 @@ Task<Result<WriteResponse>> ObjectWriter::write_object(this ObjectWriter self) {
 }
 
 Task<Result<WriteResponse>> ObjectWriter::start_large_body(TaskScope& refresh_scope) {
-  ZS_CO_TRY(co_await client_.admit_body(key_));
+  ZS_CO_TRY(co_await client_.request_grant(key_));
   if (body_.get_size() <= kMaxRequestPayloadSize) co_return {};
 
   WriteRequest request = write_;

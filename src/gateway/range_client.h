@@ -4,9 +4,9 @@
 #include <unordered_map>
 
 #include "gateway/clock_check.h"
-#include "gateway/credit_queue.h"
 #include "gateway/grant_client.h"
 #include "gateway/mutation_fence.h"
+#include "gateway/send_window.h"
 #include "protocol/chunk_copy_methods.h"
 
 namespace zonestore {
@@ -16,8 +16,8 @@ class RangeHost;
 // How long a request waits for its range to have an owner, or for its data to be readable.
 inline constexpr Duration kRequestHoldTimeout = 4s;
 
-// Sends requests to the owner of their key, on this thread or any other, within the credits of that owner.
-// A write beyond them waits for a grant from the owner's WriteQueue, and any other request waits here.
+// Sends requests to the owner of their key, on this thread or any other. While that owner has a backlog, a write
+// waits for a grant from its WriteQueue.
 class RangeClient {
  public:
   RangeClient(NodeEnvironment environment, ClusterView& view, RangeHost& host, Incarnation& incarnation,
@@ -35,15 +35,14 @@ class RangeClient {
   // and those of the request.
   Task<Result<void>> send_call(RangeCall call, const Caller* caller);
   Task<Result<pb::RangeResponse>> send_request(const pb::RangeRequest& request);
-  // Waits for a turn among the writes to the owner of `key`, unless that owner is failing. Errors: kOverloaded.
-  Task<Result<void>> admit_body(std::string key, const Caller* caller);
+  // Lets a large body take its position in the owner's WriteQueue before it is read, so that it is refused unread.
+  // Errors: kOverloaded.
+  Task<Result<void>> request_grant(std::string key, const Caller* caller);
   bool can_stage_copies() const { return is_feature_enabled(view_.get_cluster_version(), Feature::kChunkCopies); }
-  // Makes one attempt, which needs no credit. Requires: can_stage_copies().
+  // Makes one attempt, which does not wait for a turn. Requires: can_stage_copies().
   Task<Result<pb::StageCopiesResponse>> stage_copies(const pb::StageCopiesRequest& request, const Caller* caller);
 
-  void set_gateway_thread_count(uint32_t count) { gateway_thread_count_ = std::max(count, 1U); }
-
-  // Returns the owners whose credits have delayed a request since the last call.
+  // Returns the owners whose backlog has delayed a request since the last call.
   std::set<std::string> take_backlogged_addresses() { return std::exchange(backlogged_addresses_, {}); }
   // See NodeReport.late_owner_addresses.
   std::set<std::string> take_late_owner_addresses() { return std::exchange(late_owner_addresses_, {}); }
@@ -52,7 +51,7 @@ class RangeClient {
   using Reply = Result<ResponseStamp>;
 
   struct Lane {
-    CreditQueue queue;
+    SendWindow window;
     // Of this thread's requests that have ended.
     uint64_t served_count = 0;
     uint64_t unavailable_count = 0;
@@ -61,10 +60,12 @@ class RangeClient {
   struct Owner {
     std::string address;
     MutationFence::OwnerState fence_state;
-    // Requests without a payload have their own credits, because writes may wait for free zones.
+    // Requests without a payload have their own window, because writes may wait for free zones.
     Lane payloads;
     Lane metadata;
     std::optional<GrantClient> grants;  // Created on first use.
+    // Until then every write requests a grant, because the owner has recently returned one without its turn.
+    TimePoint backlog_end_time = TimePoint::min();
   };
 
   struct Attempt {
@@ -74,17 +75,17 @@ class RangeClient {
     Lane& lane;
     uint64_t payload_bytes = 0;
     bool needs_grant = false;
-    CreditQueue::Ticket ticket;
+    SendWindow::Slot slot;
     MutationFence::PendingMutation pending{};
     RequestStamp stamp{};
     TimePoint send_time{};
     bool has_moved = false;
   };
 
-  Attempt start_attempt(std::string_view key, uint64_t payload_bytes, const Caller* caller, bool has_origin,
-                        bool was_queued);
-  // Waits for a grant or for credit.
-  // Errors: kOverloaded; kUnavailable if the key's owner changes or `deadline` passes, and those of GrantClient.
+  Attempt start_attempt(std::string_view key, uint64_t payload_bytes, const Caller* caller, bool has_origin);
+  // Waits for a grant or for room in the SendWindow.
+  // Errors: kOverloaded; kUnavailable if the key's owner changes or `deadline` passes, and those of GrantClient and
+  // Incarnation::check_caller().
   Task<Result<void>> wait_for_turn(Attempt& attempt, uint64_t write_id, TimePoint deadline, bool may_be_shed);
   // Requires: `call` has succeeded. Errors: kUnknownOutcome.
   Task<Result<void>> correct_date(RangeCall call);
@@ -94,6 +95,7 @@ class RangeClient {
   bool report_late_reply(Attempt& attempt);
   void record_reply(Attempt& attempt, const Reply& reply);
   void report_missing_reply(const Owner& owner);
+  void record_backlog(Owner& owner);
   void record_wait(const std::string& owner_address, TimePoint start_time);
 
   const std::string& find_owner_address(std::string_view key) const;
@@ -108,7 +110,6 @@ class RangeClient {
   const std::string host_id_;
   const bool batches_writes_;  // See GatewayConfig.
   ClockCheck clock_check_{environment_, view_, incarnation_};
-  uint32_t gateway_thread_count_ = 1;
   std::set<std::string> backlogged_addresses_;
   std::set<std::string> late_owner_addresses_;
   uint32_t active_request_count_ = 0;

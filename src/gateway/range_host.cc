@@ -128,12 +128,12 @@ Result<ResponseStamp> RangeHost::finish_request(HostedRequest& request) {
   if (has_error(status, ErrorCode::kNotOwner) && payload_size > 0) write_queue_.remove_grant(get_write_id(call));
   ZS_TRY(std::move(status));
   const ClockReading now = fence_.read_clock();
-  CreditIssuer& credits = payload_size == 0 ? metadata_credits_ : payload_credits_;
-  // The window depends on the latency of the writes within it, not on the backlog before it.
-  const Duration latency = now.time - request.send_time - request.operation.get_admission_wait();
-  credits.record_response(now.time, get_request_cost(payload_size), latency);
-  write_queue_.set_window_bytes(payload_credits_.get_window_bytes());
-  return ResponseStamp{now, credits.issue_credit(now.time, request.guard.get_stamp().incarnation)};
+  if (payload_size > 0) {
+    window_.record_response(now.time, get_request_cost(payload_size),
+                            now.time - request.send_time - request.operation.get_admission_wait());
+    write_queue_.set_window_bytes(window_.get_window_bytes());
+  }
+  return ResponseStamp{now, get_unsolicited_bytes(gateway_thread_count_)};
 }
 
 void RangeHost::fill_report(pb::NodeReport& report) const {

@@ -5,9 +5,9 @@
 #include <memory>
 
 #include "cluster/membership.h"
-#include "gateway/credit_issuer.h"
 #include "gateway/grant_server.h"
 #include "gateway/mutation_fence.h"
+#include "maintenance/window_sizer.h"
 #include "protocol/forwarding.h"
 #include "range/range.h"
 #include "range/range_operation.h"
@@ -43,9 +43,9 @@ class RangeHost {
   // Call it once, when the request's operation has ended.
   Result<ResponseStamp> finish_request(HostedRequest& request);
   void fill_report(pb::NodeReport& report) const;
-  bool is_congested(TimePoint now) const {
-    return payload_credits_.is_congested(now) || metadata_credits_.is_congested(now);
-  }
+  bool is_congested(TimePoint now) const { return window_.is_congested(now); }
+  void set_gateway_thread_count(uint32_t count) { gateway_thread_count_ = std::max(count, 1U); }
+  uint32_t get_gateway_thread_count() const { return gateway_thread_count_; }
 
  private:
   struct HostedRange {
@@ -81,8 +81,8 @@ class RangeHost {
   MutationFence& fence_;
   const RangeConfig& config_;
 
-  CreditIssuer payload_credits_;
-  CreditIssuer metadata_credits_;
+  uint32_t gateway_thread_count_ = 1;  // Of the cluster.
+  WindowSizer window_;
   WriteQueue& write_queue_;
   GrantServer grants_{segments_.runtime, write_queue_};
   std::list<HostedRange> ranges_;

@@ -4,9 +4,10 @@
 
 namespace zonestore {
 
-// A backlog is excessive once it exceeds both limits.
+// A backlog is excessive once it exceeds both limits. A refusal costs nearly as much as a small write, so a shorter
+// delay makes a backlog last. With a longer one, the loop reads requests whose clients have timed out.
 struct BacklogLimits {
-  Duration max_delay = 100ms;
+  Duration max_delay = 300ms;
   size_t max_request_count = 512;
 };
 

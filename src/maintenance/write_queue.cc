@@ -10,7 +10,13 @@
 namespace zonestore {
 namespace {
 
-constexpr Duration kGrantCheckInterval = 100ms;
+constexpr Duration kCheckInterval = 25ms;
+constexpr Duration kMinRateInterval = 100ms;  // A shorter backlog is a burst, and is never shed.
+// Of one write. It equals the Retry-After of a 503. Clients that ignore that would otherwise use up the CPU.
+constexpr Duration kMinShedInterval = 1s;
+constexpr Duration kMinClaimWait = 200ms;  // A reservation of zones takes a round trip.
+// After its admission. A client may have timed out just before it, or have sent the write twice.
+constexpr Duration kMaxSeniorityDuration = 2s;
 
 uint64_t get_window_cost(const PendingWrite& write) {
   return write.size.payload_bytes == 0 || write.is_copy ? 0 : get_request_cost(write.size.payload_bytes);
@@ -30,18 +36,28 @@ std::unexpected<Error> make_no_turn_error() {
 WriteQueue::Entry::Entry(WriteQueue& queue, const PendingWrite& write, Duration earlier_wait)
     : queue_(queue), write_(write), start_time_(queue.runtime_.get_time() - earlier_wait) {
   byte_count = get_request_cost(write.size.payload_bytes);
-  TimePoint& arrival_time = queue.arrival_times_.find_or_add(write.id, queue.runtime_.get_time());
-  arrival_time = std::min(arrival_time, start_time_);
-  if (queue.waiting_.find_next() == nullptr) queue.timer_needed_.notify_all();
-  queue.waiting_.push_entry(get_flow_id(write), arrival_time, *this);
+  ArrivalTimes::Entry& history = queue.arrival_times_.find_or_add(write.id, queue.runtime_.get_time());
+  history.arrival_time = std::min(history.arrival_time, start_time_);
+  earliest_shed_time_ = write.may_be_shed ? history.shed_time + kMinShedInterval : TimePoint::max();
+  if (queue.waiting_bytes_ == 0) {
+    queue.older_progress_ = queue.newer_progress_ = {queue.runtime_.get_time(), queue.served_bytes_};
+    queue.timer_needed_.notify_all();
+  }
+  queue.waiting_bytes_ += byte_count;
+  queue.waiting_.push_entry(get_flow_id(write), history.arrival_time, *this);
   queue.start_waiting_entries();
 }
 
 void WriteQueue::Entry::leave_queue() {
   if (!is_linked()) return;
-  unlink();
-  served.notify_all();
+  unlink_and_notify();
   queue_.start_waiting_entries();
+}
+
+void WriteQueue::Entry::unlink_and_notify() {
+  unlink();
+  queue_.waiting_bytes_ -= byte_count;
+  served.notify_all();
 }
 
 ReadyOrTask<Result<Semaphore::Permit>> WriteQueue::admit_write(const PendingWrite& write, ReservedSpace& space,
@@ -69,9 +85,8 @@ Task<Result<Semaphore::Permit>> WriteQueue::wait_for_admission(PendingWrite writ
   Result<Semaphore::Permit> claim = space.try_claim_space(write.size);
   if (!*claim) {
     const TimePoint now = runtime_.get_time();
-    // A reservation takes a round trip.
-    const Duration limit = std::max(throttle_.get_wait_limit(now - arrival_times_.find_or_add(write.id, now)),
-                                    get_queue_delay_limit(/*age=*/0s));
+    const Duration limit =
+        std::max(throttle_.get_wait_limit(now - arrival_times_.find_or_add(write.id, now).arrival_time), kMinClaimWait);
     claim = co_await space.claim_space(write.size, std::min(deadline, now + limit));
   }
   if (has_error(claim, ErrorCode::kNoSpace)) co_return std::unexpected(refuse_write(write));
@@ -87,18 +102,11 @@ Task<Result<void>> WriteQueue::wait_with_payload(const PendingWrite& write, Turn
   }
   waiting_payload_bytes_ += entry.byte_count;
   const absl::Cleanup release_memory = [&] { waiting_payload_bytes_ -= entry.byte_count; };
-  const uint64_t admission_count = admission_count_;
-  const Duration limit = std::min(
-      write.may_be_shed ? get_queue_delay_limit(entry.start_time_ - entry.time) : Duration::max(), kMaxQueueDelay);
-  if (entry.is_linked()) co_await entry.served.wait_for(runtime_, limit);
+  if (entry.is_linked()) co_await entry.served.wait_for(runtime_, kMaxQueueDelay);
   if (entry.is_linked()) start_waiting_entries();
   turn = std::move(entry.turn_);
-  if (turn) co_return entry.refusal_;
-  if (token_delay_ > 0s) co_return std::unexpected(refuse_write(write));
-  // An owner that admits no writes is failing or recovering, not overloaded.
-  if (!write.may_be_shed || admission_count_ == admission_count) co_return make_no_turn_error();
-  ZS_PROBE("write_queue.payload_shed");
-  co_return make_error(ErrorCode::kOverloaded, "{}", kOverloadedOwnerReason);
+  if (turn || entry.is_shed_) co_return entry.refusal_;
+  co_return token_delay_ > 0s ? std::unexpected(refuse_write(write)) : make_no_turn_error();
 }
 
 bool WriteQueue::try_add_grant(Entry& ticket) {
@@ -108,6 +116,11 @@ bool WriteQueue::try_add_grant(Entry& ticket) {
                                           .payload_bytes = ticket.write_.size.payload_bytes,
                                           .expiry_time = runtime_.get_time() + kGrantTimeout});
   return true;
+}
+
+void WriteQueue::remove_grant(uint64_t write_id) {
+  const GrantMap::node_type node = take_grant(write_id);
+  if (node && node.mapped().refusal) throttle_.refund_tokens(node.mapped().payload_bytes);
 }
 
 WriteQueue::GrantMap::node_type WriteQueue::take_grant(uint64_t write_id) {
@@ -151,18 +164,59 @@ void WriteQueue::start_waiting_entries() {
       return;
     }
     entry->turn_ = take_turn(entry->write_);
+    waiting_bytes_ -= entry->byte_count;
+    served_bytes_ += entry->byte_count;
     waiting_.serve_next();
   }
 }
 
-// Tokens accrue and grants expire without any other event.
+// Tokens accrue, grants expire and the rate changes without any other event.
 Task<> WriteQueue::run_timer() {
-  while (true) {
-    if (waiting_.find_next() == nullptr) co_await timer_needed_.wait();
-    std::erase_if(grants_, [&](const auto& entry) { return entry.second.expiry_time <= runtime_.get_time(); });
+  for (TimePoint check_time;;) {
+    if (waiting_bytes_ == 0) co_await timer_needed_.wait();
+    const TimePoint now = runtime_.get_time();
+    std::erase_if(grants_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
     start_waiting_entries();
+    if (now >= check_time) {
+      check_time = now + kCheckInterval;
+      shed_late_entries();
+    }
     if (token_delay_ > 0s) throttle_.record_delay(token_delay_);
-    co_await timer_needed_.wait_for(runtime_, token_delay_ > 0s ? token_delay_ : kGrantCheckInterval);
+    co_await timer_needed_.wait_for(runtime_, token_delay_ > 0s ? token_delay_ : kCheckInterval);
+  }
+}
+
+double WriteQueue::measure_rate() {
+  const TimePoint now = runtime_.get_time();
+  if (now - newer_progress_.time >= kMinRateInterval)
+    older_progress_ = std::exchange(newer_progress_, {now, served_bytes_});
+  const Duration interval = now - older_progress_.time;
+  if (interval < kMinRateInterval) return 0;
+  return static_cast<double>(served_bytes_ - older_progress_.served_bytes) / to_seconds(interval);
+}
+
+void WriteQueue::shed_late_entries() {
+  const double rate = measure_rate();
+  // An owner that admits no writes is failing or recovering, not overloaded.
+  if (rate == 0 || static_cast<double>(waiting_bytes_) <= rate * to_seconds(get_queue_delay_limit(/*age=*/0s))) return;
+  const TimePoint now = runtime_.get_time();
+  const bool lacks_zones = token_delay_ > 0s;
+  uint64_t bytes_ahead = 0;
+  for (FairQueue::Entry* listed : waiting_.list_entries()) {
+    Entry& entry = static_cast<Entry&>(*listed);
+    const Duration limit = get_queue_delay_limit(entry.start_time_ - entry.time);
+    // On a full cluster it gets its turn soon, and with it kNoSpace.
+    if (now < entry.earliest_shed_time_ || static_cast<double>(bytes_ahead) <= rate * to_seconds(limit) ||
+        (lacks_zones && throttle_.is_out_of_space(now - entry.time))) {
+      bytes_ahead += entry.byte_count;
+      continue;
+    }
+    ZS_PROBE("write_queue.shed");
+    arrival_times_.find_or_add(entry.write_.id, now).shed_time = now;
+    entry.is_shed_ = true;
+    entry.refusal_ = std::unexpected(lacks_zones ? refuse_write(entry.write_)
+                                                 : Error{ErrorCode::kOverloaded, kOverloadedOwnerReason});
+    entry.unlink_and_notify();
   }
 }
 
@@ -171,17 +225,17 @@ void WriteQueue::record_admission(const PendingWrite& write) {
   if (write.is_staged) {
     arrival_times_.charge_bytes(write.id, write.size.payload_bytes, runtime_.get_time());
   } else {
-    arrival_times_.remove_write(write.id);
+    arrival_times_.expire_write(write.id, runtime_.get_time(), kMaxSeniorityDuration);
   }
   if (write.size.payload_bytes > 0) throttle_.record_admission();
 }
 
 Error WriteQueue::refuse_write(const PendingWrite& write) {
   const TimePoint now = runtime_.get_time();
-  Error error = throttle_.refuse_write(now - arrival_times_.find_or_add(write.id, now));
+  Error error = throttle_.refuse_write(now - arrival_times_.find_or_add(write.id, now).arrival_time);
   // kNoSpace is final, and a wait for failure domains is no evidence of missing capacity. A repetition of the write
   // must not inherit the age of either.
-  if (error.code != ErrorCode::kOverloaded) arrival_times_.remove_write(write.id);
+  if (error.code != ErrorCode::kOverloaded) arrival_times_.expire_write(write.id, now, /*max_delay=*/0s);
   return error;
 }
 

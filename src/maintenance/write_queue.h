@@ -16,6 +16,9 @@ namespace zonestore {
 // The next write starts once the window has room for it, which follows the rate of commits, and the throttle has
 // tokens, which follow the rate of GC.
 //
+// A write whose turn is further away than get_queue_delay_limit(), at the rate that the queue has measured, is shed.
+// Its retry has the same position.
+//
 // A write waits with its payload, or as a ticket while its sender keeps the payload. See journal/write-queue.md.
 class WriteQueue final : public WriteWindow {
  public:
@@ -34,10 +37,14 @@ class WriteQueue final : public WriteWindow {
    private:
     friend class WriteQueue;
 
+    void unlink_and_notify();
+
     WriteQueue& queue_;
     const PendingWrite write_;
     const TimePoint start_time_;
+    TimePoint earliest_shed_time_;
     Turn turn_;
+    bool is_shed_ = false;
     // With a turn, it is the answer if the request turns out to write. A retried append succeeds on a full cluster.
     Result<void> refusal_;
   };
@@ -51,8 +58,7 @@ class WriteQueue final : public WriteWindow {
   // Keeps the turn of `ticket` for its payload, for at most kGrantTimeout. Returns false if it has none, or GC has
   // stalled.
   bool try_add_grant(Entry& ticket);
-  // Returns false if there is no grant with this id.
-  bool remove_grant(uint64_t write_id) { return !take_grant(write_id).empty(); }
+  void remove_grant(uint64_t write_id);
 
   void set_window_bytes(uint64_t byte_count) { window_bytes_ = byte_count; }
   uint64_t get_admission_count() const { return admission_count_; }
@@ -70,6 +76,11 @@ class WriteQueue final : public WriteWindow {
   };
   using GrantMap = std::multimap<uint64_t, Grant>;  // By write id.
 
+  struct Progress {
+    TimePoint time;
+    uint64_t served_bytes = 0;
+  };
+
   GrantMap::node_type take_grant(uint64_t write_id);
   Task<Result<Semaphore::Permit>> wait_for_admission(PendingWrite write, ReservedSpace& space, Turn& turn);
   Task<Result<void>> wait_with_payload(const PendingWrite& write, Turn& turn);
@@ -79,6 +90,9 @@ class WriteQueue final : public WriteWindow {
   void release_bytes(uint64_t byte_count) override;
   void start_waiting_entries();
   Task<> run_timer();
+  // Returns the bytes per second that the current backlog has recently been served at, or 0 if that is unknown.
+  double measure_rate();
+  void shed_late_entries();
   void record_admission(const PendingWrite& write);
   Error refuse_write(const PendingWrite& write);
 
@@ -90,6 +104,10 @@ class WriteQueue final : public WriteWindow {
   uint64_t window_bytes_ = kInitialWindowBytes;
   uint64_t admitted_bytes_ = 0;
   uint64_t admission_count_ = 0;
+  uint64_t waiting_bytes_ = 0;  // Of all entries.
+  uint64_t served_bytes_ = 0;   // Of the entries that have had their turn.
+  Progress older_progress_;
+  Progress newer_progress_;
   Duration token_delay_{};  // Not zero while the next entry waits for tokens.
   Condition timer_needed_;
   GrantMap grants_;

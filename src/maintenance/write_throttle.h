@@ -25,6 +25,8 @@ class WriteThrottle {
   // Returns zero if the next write may proceed, and otherwise the time until the next check.
   Duration compute_delay(Duration age);
   void spend_tokens(uint64_t payload_bytes);
+  // For a write that has spent them and was not executed.
+  void refund_tokens(uint64_t payload_bytes);
   // Call it before a wait for `delay`.
   void record_delay(Duration delay);
   // Call it when a write with a payload has claimed its space.
@@ -33,6 +35,8 @@ class WriteThrottle {
   Duration get_wait_limit(Duration age);
   // For the next write, which lacks tokens after `wait`. While GC frees zones, it stays unless capacity is missing.
   bool must_refuse_write(Duration age, Duration wait);
+  // Whether the refusal of a write is due to missing capacity.
+  bool is_out_of_space(Duration age) const;
   // Returns the answer after that wait: kNoSpace (the cluster is full), kOverloaded (GC is behind) or kUnavailable.
   Error refuse_write(Duration age);
 
@@ -46,7 +50,6 @@ class WriteThrottle {
  private:
   bool is_stalled() const;
   bool has_recent_no_space() const;
-  bool is_out_of_space(Duration age) const;
 
   SegmentServices& services_;
   SpaceMonitor& space_;

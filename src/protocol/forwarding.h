@@ -26,7 +26,7 @@ struct RequestStamp {
 
 struct ResponseStamp {
   ClockReading owner_clock;
-  uint64_t credit_bytes = 0;  // See CreditIssuer.
+  uint64_t credit_bytes = 0;  // What a sender of 0.3.0 may have in flight. Later versions ignore it.
 };
 
 // An RPC header that the functions below encode and decode.

@@ -11,22 +11,29 @@
 
 namespace zonestore {
 
-// Of an owner thread. Its credits add up to less than twice its window.
+// The payload bytes that an owner thread has admitted and not yet committed. The minimum is enough for full rounds, and
+// for some throughput after the drives have suddenly become slow.
 inline constexpr uint64_t kMaxWindowBytes = uint64_t{24} << 20;
 inline constexpr uint64_t kInitialWindowBytes = kMaxWindowBytes / 4;
+inline constexpr uint64_t kMinWindowBytes = kMaxWindowBytes / 8;
 
-// Returns the credit that a request occupies.
+// Returns what each of `thread_count` gateway threads may have in flight to one owner without a grant.
+constexpr uint64_t get_unsolicited_bytes(uint32_t thread_count) {
+  return std::min(kMaxWindowBytes / thread_count, kMinWindowBytes);
+}
+
+// Returns the part of a window that a request occupies.
 constexpr uint64_t get_request_cost(uint64_t payload_bytes) { return std::max(payload_bytes, uint64_t{16} << 10); }
 
 // No payload waits longer at its owner before it is executed.
 inline constexpr Duration kMaxQueueDelay = 1s;
 
-// Returns how long a request waits behind others before it may be shed, given the time since its first attempt.
-// Refusing at once would let clients that retry without a delay use up the CPU. Each retry transfers its body again,
-// and younger writes overtake it meanwhile, so the limit grows with `age`.
-constexpr Duration get_queue_delay_limit(Duration age) { return 200ms + (age / 4); }
+// Returns the longest wait behind others that an attempt accepts, given the time since the request's first attempt.
+// A retry transfers its body again, which costs nearly as much as serving a small write, so a shorter limit makes a
+// backlog last. With a longer one, the waiting bodies would reach their gateway's AdmissionLimits, which know no order.
+constexpr Duration get_queue_delay_limit(Duration age) { return kMaxQueueDelay + (age / 4); }
 
-// A larger body is refused for overload only before it is read. See RangeClient::admit_body().
+// A larger body is refused for overload only before it is read. See RangeClient::request_grant().
 inline constexpr uint64_t kMaxUnadmittedBodySize = uint64_t{256} << 10;
 
 // The id of a large body, whose bytes are unknown when it first waits, and of a request that has no body.
@@ -43,11 +50,13 @@ inline uint64_t get_write_id(const RangeCall& call) {
   return XXH3_64bits_withSeed(write->key.data(), write->key.size(), write->append_offset ^ write->chunk_crc32cs[0]);
 }
 
-inline pb::WriteTicket make_write_ticket(uint64_t write_id, uint64_t credential_hash, uint64_t payload_size) {
+inline pb::WriteTicket make_write_ticket(uint64_t write_id, uint64_t credential_hash, uint64_t payload_size,
+                                         bool may_be_shed) {
   pb::WriteTicket ticket;
   ticket.set_write_id(write_id);
   ticket.set_credential_hash(credential_hash);
   ticket.set_payload_size(payload_size);
+  ticket.set_may_be_shed(may_be_shed);
   return ticket;
 }
 

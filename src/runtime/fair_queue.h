@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <unordered_map>
+#include <vector>
 
 #include "runtime/sync.h"
 
@@ -27,6 +28,8 @@ class FairQueue {
   Entry* find_next() { return active_flows_.empty() ? nullptr : rotate_flows(); }
   // Removes and notifies that entry. Requires: find_next() has just returned it.
   void serve_next();
+  // Returns all entries, in about the order in which they would be served if no other arrived.
+  std::vector<Entry*> list_entries();
 
  private:
   static constexpr int64_t kQuantumBytes = 64 << 10;

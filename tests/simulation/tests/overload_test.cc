@@ -128,7 +128,7 @@ class LargeBodyOverloadTest : public ScenarioTest {
                       .controller{.balancer{.min_thread_load = 1e9}}}) {}
 };
 
-// The clients are few enough that none is refused, and their PUTs exceed the owner's credit.
+// The clients are few enough that none is refused, and their PUTs exceed the owner's window.
 TEST_F(LargeBodyOverloadTest, WaitsBehindTheBacklogOnlyOnce) {
   append_chunks(1);
   const CallOptions options{.gateway = &get_gateway(/*is_owner=*/false), .timeout = 60s};

@@ -21,7 +21,7 @@ class WriteQueueTest : public testing::Test, protected WriteQueueFixture {
   }
 
   static pb::WriteTicket make_ticket(uint64_t write_id, uint64_t credential_hash = 0) {
-    return make_write_ticket(write_id, credential_hash, kChunkBytes);
+    return make_write_ticket(write_id, credential_hash, kChunkBytes, /*may_be_shed=*/false);
   }
 
   pb::PollGrantsResponse poll_grants(uint64_t sender_id, const std::vector<pb::WriteTicket>& tickets = {},
@@ -47,9 +47,7 @@ class WriteQueueTest : public testing::Test, protected WriteQueueFixture {
 TEST_F(WriteQueueTest, RetryThroughAnotherSenderKeepsItsPosition) {
   EXPECT_THAT(poll_grants(/*sender_id=*/1, {make_ticket(10)}).granted_write_ids(), IsEmpty());
   poll_grants(/*sender_id=*/1, {make_ticket(20)}, /*cancelled_ids=*/{10});
-  const pb::PollGrantsResponse response = poll_grants(/*sender_id=*/2, {make_ticket(10)});
-  ASSERT_EQ(response.retries_size(), 1);
-  EXPECT_EQ(response.retries(0).age_ms(), 2 * kMaxGrantPollWait / 1ms);
+  poll_grants(/*sender_id=*/2, {make_ticket(10)});
   running.reset();
   EXPECT_THAT(poll_grants(/*sender_id=*/2).granted_write_ids(), ElementsAre(10));
   send_payload(10);
@@ -101,6 +99,76 @@ TEST_F(WriteQueueTest, WriteWithoutAPayloadDoesNotWaitForTheWindow) {
   poll_grants(/*sender_id=*/1, {make_ticket(10)});
   WriteWindow::Turn turn;
   EXPECT_TRUE(queue.admit_write({.id = 20, .size{.metadata_bytes = 100}}, reserved, turn).is_ready());
+}
+
+// One write is served every 10 ms.
+class WriteSheddingTest : public WriteQueueTest {
+ protected:
+  static constexpr Duration kServiceTime = 10ms;
+
+  struct Outcome {
+    bool is_shed = false;
+    Duration wait{};
+  };
+
+  // The backlog takes 3 s, and has begun long enough ago for its rate to be known.
+  WriteSheddingTest() {
+    running.reset();
+    for (uint64_t write_id = 100; write_id < 420; ++write_id) {
+      scope.spawn(run_in_background({.id = write_id}));
+      runtime.run_for(1us);
+    }
+    runtime.run_for(20 * kServiceTime);
+  }
+
+  Task<Outcome> run_write(PendingWrite write) {
+    const TimePoint start_time = runtime.get_time();
+    write.size = {kChunkBytes};
+    WriteWindow::Turn turn;
+    Result<Semaphore::Permit> claim;
+    do {
+      claim = co_await queue.admit_write(write, reserved, turn);
+    } while (!claim && has_missed_turn(claim.error()));
+    const Outcome outcome{has_error(claim, ErrorCode::kOverloaded), runtime.get_time() - start_time};
+    if (claim) co_await runtime.sleep_for(kServiceTime);
+    co_return outcome;
+  }
+  Task<> run_in_background(PendingWrite write) { co_await run_write(write); }
+
+  TaskScope scope;
+};
+
+TEST_F(WriteSheddingTest, WriteThatCannotBeServedInTimeIsRefusedAtOnce) {
+  const Outcome outcome = runtime.run_task(run_write({.id = 1, .may_be_shed = true}));
+  EXPECT_TRUE(outcome.is_shed);
+  EXPECT_LE(outcome.wait, 25ms);
+}
+
+TEST_F(WriteSheddingTest, WriteIsRefusedAtMostOncePerSecond) {
+  ASSERT_TRUE(runtime.run_task(run_write({.id = 1, .may_be_shed = true})).is_shed);
+  runtime.run_for(300ms);
+  const Outcome outcome = runtime.run_task(run_write({.id = 1, .may_be_shed = true}));
+  EXPECT_TRUE(outcome.is_shed);
+  EXPECT_NEAR(to_seconds(outcome.wait), 0.7, 0.03);
+}
+
+TEST_F(WriteSheddingTest, WriteThatCanBeServedInTimeIsNotRefused) {
+  runtime.run_for(2100ms);
+  const Outcome outcome = runtime.run_task(run_write({.id = 1, .may_be_shed = true}));
+  EXPECT_FALSE(outcome.is_shed);
+  EXPECT_GT(outcome.wait, 800ms);
+}
+
+TEST_F(WriteSheddingTest, BacklogOfAnotherCredentialCausesNoRefusal) {
+  const Outcome outcome = runtime.run_task(run_write({.id = 1, .credential_hash = 1, .may_be_shed = true}));
+  EXPECT_FALSE(outcome.is_shed);
+  EXPECT_LE(outcome.wait, 2 * kServiceTime);
+}
+
+// Its client has timed out just before the admission, or has sent it twice.
+TEST_F(WriteSheddingTest, RetryOfAnAdmittedWriteKeepsItsPosition) {
+  runtime.run_for(20 * kServiceTime);
+  EXPECT_LE(runtime.run_task(run_write({.id = 130})).wait, 2 * kServiceTime);
 }
 
 // Each sender thread of five times production sends one payload without a grant.

@@ -175,12 +175,13 @@ TEST_F(WriteThrottleTest, RetryOfRefusedWritePrecedesNewerWrites) {
 
 TEST_F(WriteThrottleTest, RateGrowsWithTheAgeOfALongBacklog) {
   const auto measure_wait = [&](int refusal_count) {
+    const std::string key = std::to_string(refusal_count);
     set_zones_above_reserve(0);
-    for (int count = 0; count < refusal_count; ++count) EXPECT_FALSE(admit_write());
+    for (int count = 0; count < refusal_count; ++count) EXPECT_FALSE(admit_write(key));
     set_zones_above_reserve(1);
     EXPECT_TRUE(admit_write("large", /*payload_bytes=*/256 << 10));
     const TimePoint start_time = runtime.get_time();
-    EXPECT_TRUE(admit_write());
+    EXPECT_TRUE(admit_write(key));
     return to_seconds(runtime.get_time() - start_time);
   };
   const double younger_wait_s = measure_wait(/*refusal_count=*/4);
