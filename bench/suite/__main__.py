@@ -16,6 +16,7 @@ from support.process import REPOSITORY_ROOT
 from suite import (
     backlog_rows,
     coded_rows,
+    fault_rows,
     fleet_rows,
     large_body_rows,
     latency_rows,
@@ -53,6 +54,8 @@ PEAK_RATE_ROWS: dict[str, Row] = {
     "ascending-keys": overload_rows.measure_ascending_keys,
     "gateway-outage": overload_rows.measure_gateway_outage,
     "outage-backlog": backlog_rows.measure_outage_backlog,
+    "fault-waits": fault_rows.measure_fault_waits,
+    "restart-waits": fault_rows.measure_restart_waits,
     "lost-targets": overload_rows.measure_lost_targets,
     "failover": latency_rows.measure_failover,
 }

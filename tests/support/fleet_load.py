@@ -5,7 +5,7 @@ import json
 import re
 import signal
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from support.cluster import Cluster, JsonObject
 from support.process import GENERATOR, run_command, wait_until
@@ -15,13 +15,15 @@ PROGRESS_INTERVAL_S = 0.25
 
 
 class FleetLoad:
-    def __init__(self, cluster: Cluster, arguments: list[str]) -> None:
+    def __init__(self, cluster: Cluster, arguments: list[str], cores: Sequence[int] = ()) -> None:
         self.log_path = cluster.directory / "bench.log"
         self.history_path = cluster.directory / "history.log"
         self.report_path = cluster.directory / "report.json"
         self.report: JsonObject = {}
         command = [str(GENERATOR), "bench", "fleet", f"--dir={cluster.directory}", "--duration=86400", *arguments]
         command += [f"--history={self.history_path}", f"--output={self.report_path}", "--request-timeout=120"]
+        if cores:
+            command = ["taskset", "-c", ",".join(map(str, cores)), *command]
         with self.log_path.open("w") as log:
             self.process = subprocess.Popen(
                 [*command, f"--progress-interval={PROGRESS_INTERVAL_S}"], stdout=log, stderr=log
@@ -52,9 +54,11 @@ class FleetLoad:
 
 
 @contextlib.contextmanager
-def run_fleet_load(cluster: Cluster, arguments: list[str], max_wait_s: float = 10) -> Iterator[FleetLoad]:
+def run_fleet_load(
+    cluster: Cluster, arguments: list[str], max_wait_s: float = 10, cores: Sequence[int] = ()
+) -> Iterator[FleetLoad]:
     """Keeps `cluster` under load, then audits all objects and checks the history. A `max_wait_s` of 0 is no limit."""
-    load = FleetLoad(cluster, arguments)
+    load = FleetLoad(cluster, arguments, cores)
     try:
         load.wait_until_steady(duration_s=0.5, timeout_s=600)
         yield load
