@@ -13,11 +13,11 @@ struct CatalogRevision {
   bool operator==(const CatalogRevision&) const = default;
 };
 
-// `read` is Coordinator::read_key, or Coordinator::poll_key if the caller may notice a change late.
+// `read` is Coordinator::read_key, or Coordinator::poll_shared_key if the caller may notice a change late.
 inline Task<Result<CatalogRevision>> read_catalog_revision(Coordinator& coordinator,
                                                            decltype(&Coordinator::read_key) read) {
   ZS_CO_ASSIGN(const CoordinatorEntry change, co_await (coordinator.*read)(kCatalogRevisionKey));
-  ZS_CO_ASSIGN(const CoordinatorEntry rebuild, co_await coordinator.poll_key(kRebuildKey));
+  ZS_CO_ASSIGN(const CoordinatorEntry rebuild, co_await coordinator.poll_shared_key(kRebuildKey));
   co_return CatalogRevision{change.revision, rebuild.revision};
 }
 

@@ -68,6 +68,8 @@ class Coordinator {
   }
   // A cheaper read_key() whose result may be stale. Use it only to decide, periodically, whether to read again.
   virtual Task<Result<CoordinatorEntry>> poll_key(std::string key) { return read_key(std::move(key)); }
+  // The same for a key that every thread of a process polls. They may share one result.
+  virtual Task<Result<CoordinatorEntry>> poll_shared_key(std::string key) { return poll_key(std::move(key)); }
 
   // Applies the writes atomically if every comparison holds, and returns their revision. kConflict means that nothing
   // was written. After any other error the transaction may have been applied, or may be applied later.

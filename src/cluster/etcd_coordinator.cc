@@ -150,10 +150,8 @@ Task<Result<std::vector<CoordinatorEntry>>> EtcdCoordinator::read_keys(std::vect
   co_return entries;
 }
 
-Task<Result<CoordinatorEntry>> EtcdCoordinator::poll_key(std::string key) {
-  // Every gateway thread polls these two.
-  if (!polls_ || (key != kCatalogRevisionKey && key != kRebuildKey)) return read_unlogged_key(std::move(key));
-  return polls_->poll_key(loop_, key, read_unlogged_key(key));
+Task<Result<CoordinatorEntry>> EtcdCoordinator::poll_shared_key(std::string key) {
+  return polls_ ? polls_->poll_key(loop_, key, poll_key(key)) : poll_key(key);
 }
 
 Task<Result<CoordinatorEntry>> EtcdCoordinator::read_unlogged_key(std::string key) {

@@ -34,7 +34,7 @@ struct EtcdPageRequest {
 // A Coordinator on etcd.
 //
 // Before etcd 3.4.42, 3.5.28 and 3.6.9, a linearizable read can be stale after a member was paused (etcd issue 20418).
-// Therefore every call but poll_key() starts with a transaction that etcd orders in its Raft log.
+// Therefore every call but a poll starts with a transaction that etcd orders in its Raft log.
 class EtcdCoordinator final : public Coordinator {
  public:
   // Does not connect. The id of the optional `identity` is known before any call succeeds. The threads of a process
@@ -49,7 +49,8 @@ class EtcdCoordinator final : public Coordinator {
   Task<Result<std::vector<CoordinatorEntry>>> read_buckets() override { return bucket_cache_.read_buckets(); }
   Task<Result<void>> visit_key_suffixes(std::string prefix,
                                         std::function<void(std::vector<std::string>)> visit_page) override;
-  Task<Result<CoordinatorEntry>> poll_key(std::string key) override;
+  Task<Result<CoordinatorEntry>> poll_key(std::string key) override { return read_unlogged_key(std::move(key)); }
+  Task<Result<CoordinatorEntry>> poll_shared_key(std::string key) override;
   Task<Result<int64_t>> commit_transaction(CoordinatorTransaction transaction) override;
 
  private:

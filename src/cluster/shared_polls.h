@@ -10,8 +10,8 @@
 
 namespace zonestore {
 
-// Lets the threads of a process reuse each other's Coordinator::poll_key(), so that etcd's load does not grow with
-// their number. Thread-safe.
+// Lets the threads of a process reuse each other's Coordinator::poll_shared_key(), so that etcd's load does not grow
+// with their number. Thread-safe.
 class SharedPolls {
  public:
   static constexpr Duration kMaxAge = 250ms;

@@ -77,7 +77,8 @@ Task<Result<BucketCatalog::BucketList>> BucketCatalog::load_all_buckets() {
 }
 
 Task<Result<void>> BucketCatalog::refresh_cache() {
-  ZS_CO_ASSIGN(const CatalogRevision revision, co_await read_catalog_revision(coordinator_, &Coordinator::poll_key));
+  ZS_CO_ASSIGN(const CatalogRevision revision,
+               co_await read_catalog_revision(coordinator_, &Coordinator::poll_shared_key));
   if (revision == refreshed_revision_) co_return {};
   // Preflights use only the cache, so it must not wait for a change that cannot be logged.
   ZS_CO_TRY(co_await read_all_entries());

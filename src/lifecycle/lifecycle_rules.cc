@@ -80,7 +80,7 @@ Task<Result<std::shared_ptr<const LifecycleBuckets>>> LifecycleRuleCache::get_bu
   const TimePoint start_time = runtime_.get_time();
   if (buckets_ != nullptr && start_time < expiry_time_) co_return buckets_;
   // A stale answer may delay a bucket's first rule. Otherwise it would also cause scans for a removed one.
-  const auto read = buckets_ != nullptr && buckets_->empty() ? &Coordinator::poll_key : &Coordinator::read_key;
+  const auto read = buckets_ != nullptr && buckets_->empty() ? &Coordinator::poll_shared_key : &Coordinator::read_key;
   ZS_CO_ASSIGN(const CatalogRevision revision, co_await read_catalog_revision(coordinator_, read));
   if (buckets_ == nullptr || revision != revision_) ZS_CO_TRY(co_await load_buckets());
   revision_ = revision;

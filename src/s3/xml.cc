@@ -66,12 +66,13 @@ bool is_xml_text(std::string_view text) {
          !text.contains("\xef\xbf\xbf");
 }
 
-XmlWriter::XmlWriter(std::string_view root_name, size_t expected_size) : root_name_(root_name) {
+XmlWriter::XmlWriter(std::string_view root_name, XmlNamespace xml_namespace, size_t expected_size)
+    : root_name_(root_name) {
   output_.reserve(expected_size);
   (output_ += "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<") += root_name;
-  if (root_name == "AssumeRoleResponse" || root_name == "ErrorResponse") {
+  if (xml_namespace == XmlNamespace::kSts) {
     output_ += R"( xmlns="https://sts.amazonaws.com/doc/2011-06-15/")";
-  } else if (root_name != "Error" && root_name != "PostResponse") {
+  } else if (xml_namespace == XmlNamespace::kS3) {
     output_ += R"( xmlns="http://s3.amazonaws.com/doc/2006-03-01/")";
   }
   output_ += '>';

@@ -16,11 +16,14 @@ inline constexpr std::string_view kAccountId = "zonestore";
 // Whether `text` is UTF-8 with only characters of XML 1.0, which lacks U+FFFE, U+FFFF and most control characters.
 bool is_xml_text(std::string_view text);
 
+enum class XmlNamespace : uint8_t { kNone, kS3, kSts };
+
 // Appends an XML 1.0 document to a string. Element names are trusted; text is escaped, and what XML cannot represent
 // becomes U+FFFD.
 class XmlWriter {
  public:
-  explicit XmlWriter(std::string_view root_name, size_t expected_size = 512);
+  explicit XmlWriter(std::string_view root_name, XmlNamespace xml_namespace = XmlNamespace::kS3,
+                     size_t expected_size = 512);
 
   void open_element(std::string_view name) { ((output_ += '<') += name) += '>'; }
   void close_element(std::string_view name) { ((output_ += "</") += name) += '>'; }

@@ -59,7 +59,7 @@ Result<CredentialScope> make_scope(const S3Request& request) {
 
 std::string format_response(const S3Request& request, const Credentials& credentials, const CredentialScope& scope) {
   constexpr size_t kTypicalSize = 1024;
-  XmlWriter xml("AssumeRoleResponse", kTypicalSize);
+  XmlWriter xml("AssumeRoleResponse", XmlNamespace::kSts, kTypicalSize);
   xml.open_element("AssumeRoleResult");
   xml.open_element("Credentials");
   xml.add_text("AccessKeyId", credentials.access_key_id);

@@ -49,7 +49,7 @@ ReadyOrTask<Result<void>> send_result(S3Request& request, const pb::ObjectInfo& 
   headers.add_header("Location", location);
   const auto status = request.find_header("success_action_status");
   if (status != "201") return request.send_response(status == "200" ? 200 : 204, std::move(headers));
-  XmlWriter xml("PostResponse");
+  XmlWriter xml("PostResponse", XmlNamespace::kNone);
   xml.add_message("Location", location);
   xml.add_text("Bucket", request.name.bucket);
   if (is_xml_text(request.name.key)) xml.add_text("Key", request.name.key);
