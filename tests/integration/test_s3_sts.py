@@ -189,6 +189,27 @@ def test_gateway_issues_credentials_without_etcd(start_cluster):
     assert is_accepted(cluster.endpoints[1], credentials, "trips")
 
 
+@pytest.mark.parametrize("is_revoked_by_name", [False, True])
+def test_access_log_names_the_session_of_revoked_credentials(shared_cluster, sts, bucket, is_revoked_by_name):
+    session_name = bucket[:20]
+    credentials = assume_role(sts, session_name, make_policy(bucket, "", "s3:GetObject"))
+    arguments = ["--session-name", session_name] if is_revoked_by_name else [credentials["access_key_id"]]
+    shared_cluster.run_command("credential", "revoke", *arguments)
+    gateway = shared_cluster.list_nodes("gateway")[0]
+    wait_until(lambda: not is_accepted(gateway["endpoint"], credentials, bucket), "the credentials are refused")
+    path = shared_cluster.directory / "logs" / f"{gateway['name']}-access.log"
+
+    def log_refusal(sent_credentials, code):
+        with expect_error(403, code) as headers:
+            create_client(gateway["endpoint"], sent_credentials).get_object(Bucket=bucket, Key="key")
+        field = f"request_id={headers['x-amz-request-id']} "
+        wait_until(lambda: field in path.read_text(), f"{path} has the request")
+        return next(line for line in path.read_text().splitlines() if field in line)
+
+    assert log_refusal(credentials, "InvalidAccessKeyId").endswith(f" session_name={session_name}")
+    assert "session_name" not in log_refusal(credentials | {"secret_access_key": "wrong"}, "SignatureDoesNotMatch")
+
+
 def test_access_log_has_session_range_and_hold(shared_cluster, sts, bucket):
     policy = make_policy(bucket, "a/", "zonestore:AppendObject", "s3:GetObject", "s3:PutObjectLegalHold")
     credentials = assume_role(sts, "reviewer", policy)

@@ -200,6 +200,14 @@ Result<void> check_identity(const Identity& identity, std::string_view access_ke
   return keys.check_cutoffs(*identity.scope);
 }
 
+// Requires: the signature is correct.
+Result<void> check_new_identity(const Identity& identity, Authentication& authentication, const KeyCache& keys,
+                                int64_t now_s) {
+  Result<void> result = check_identity(identity, authentication.access_key_id, keys, now_s);
+  if (!result && identity.scope) authentication.refused_session_name = identity.scope->session_name;
+  return result;
+}
+
 }  // namespace
 
 Result<void> check_authentication(const Authentication& authentication, const KeyCache& keys, int64_t now_s) {
@@ -227,12 +235,16 @@ Result<std::shared_ptr<const Identity>> Authenticator::derive_identity(const Aut
   }
   const uint64_t key_version = keys_.get_version();
   std::string parent_key_id = token ? token->parent_key_id : std::string(id);
-  ZS_ASSIGN(const std::string parent_secret, keys_.find_secret(id, parent_key_id));
-  const std::string secret = token ? derive_scoped_secret(parent_secret, id, session_token) : parent_secret;
-  return std::make_shared<const Identity>(token.transform([](const SessionToken& value) { return value.scope; }),
-                                          derive_signing_key(secret, authentication.credential_scope),
-                                          std::move(parent_key_id), key_version,
-                                          token && keys_.is_session_revoked(token->scope));
+  Result<std::string> valid_secret = keys_.find_secret(id, parent_key_id);
+  // The signature of revoked credentials is verified too, so that the access log can name their session.
+  const Result<std::string> parent_secret =
+      valid_secret ? valid_secret : keys_.find_secret(parent_key_id, parent_key_id);
+  if (!parent_secret) return std::unexpected(std::move(valid_secret).error());
+  const std::string secret = token ? derive_scoped_secret(*parent_secret, id, session_token) : *parent_secret;
+  return std::make_shared<const Identity>(
+      token.transform([](const SessionToken& value) { return value.scope; }),
+      derive_signing_key(secret, authentication.credential_scope), std::move(parent_key_id),
+      valid_secret ? std::optional(key_version) : std::nullopt, token && keys_.is_session_revoked(token->scope));
 }
 
 Result<void> Authenticator::authenticate_request(S3Request& request) {
@@ -274,7 +286,7 @@ Result<void> Authenticator::verify_signature(S3Request& request, std::string_vie
   if (!matches_signature(context.sign_digest(digest), fields.signature)) {
     return make_signature_error(request, fields.signed_headers);
   }
-  ZS_TRY(check_identity(*identity, authentication.access_key_id, keys_, now_s));
+  ZS_TRY(check_new_identity(*identity, authentication, keys_, now_s));
   if (!is_cached) cached = {.key = cache_key_, .identity = identity};
   authentication.identity = std::move(identity);
   return {};
@@ -301,7 +313,7 @@ Result<void> Authenticator::authenticate_form(S3Request& request) const {
     return make_error(S3Error::kSignatureDoesNotMatch,
                       "x-amz-signature does not match the policy: check the secret key");
   }
-  ZS_TRY(check_identity(*identity, authentication.access_key_id, keys_, runtime_.get_unix_time_ms() / 1000));
+  ZS_TRY(check_new_identity(*identity, authentication, keys_, runtime_.get_unix_time_ms() / 1000));
   authentication.expiration_unix_s = parse_policy_expiration(request.get_form()).value_or(0);
   authentication.identity = std::move(identity);
   return {};
