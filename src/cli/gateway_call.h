@@ -1,6 +1,8 @@
 #pragma once
 
+#include <optional>
 #include <set>
+#include <utility>
 
 #include "cluster/admin_client.h"
 #include "format/record_limits.h"
@@ -18,10 +20,11 @@ inline bool has_domains_for_writes(const pb::ClusterStatus& status) {
 
 // Calls an idempotent `method` on the running gateways in turn, until one gives a final answer. It outlasts a failover.
 // A reply with `is_in_progress` repeats the call, and does not count towards the timeout. With `needs_writes`, no call
-// is repeated while fewer than three failure domains are up.
+// is repeated while fewer than three failure domains are up. `recent_status` saves the first attempt a request.
 template <typename Request, typename Response>
 Task<Result<Response>> call_any_gateway(NodeEnvironment environment, RpcMethod<Request, Response> method,
-                                        Request request, bool needs_writes = false) {
+                                        Request request, bool needs_writes = false,
+                                        std::optional<pb::ClusterStatus> recent_status = {}) {
   constexpr Duration kTimeout = 15s;
   constexpr Duration kRetryInterval = 250ms;
   Runtime& runtime = environment.runtime;
@@ -29,7 +32,10 @@ Task<Result<Response>> call_any_gateway(NodeEnvironment environment, RpcMethod<R
   AdminClient admin(environment);
   Error error{.code = ErrorCode::kUnavailable, .message = "no gateway is up"};
   for (size_t call_count = 0, failure_count = 0; runtime.get_time() < deadline;) {
-    ZS_CO_ASSIGN(const pb::ClusterStatus status, co_await admin.get_status());
+    if (!recent_status) {
+      ZS_CO_ASSIGN(recent_status, co_await admin.get_status());
+    }
+    const pb::ClusterStatus status = *std::exchange(recent_status, std::nullopt);
     if (needs_writes && call_count > 0 && !has_domains_for_writes(status))
       co_return make_error(ErrorCode::kUnavailable, "fewer than three failure domains have a target that is up");
     std::vector<std::string> addresses;

@@ -19,12 +19,18 @@
 namespace zonestore {
 namespace {
 
+// The status has every range, so a command fetches it once.
+struct KeyCommand {
+  NodeEnvironment environment;
+  pb::ClusterStatus status;
+  KeyRegistry registry;
+};
+
 // Returns the responses of the running gateways, and warns with `consequence` about each that fails.
-Task<Result<std::vector<pb::CheckKeysResponse>>> check_gateway_keys(NodeEnvironment environment,
-                                                                    pb::CheckKeysRequest request,
-                                                                    std::string_view consequence) {
-  AdminClient admin(environment);
-  ZS_CO_ASSIGN(const pb::ClusterStatus status, co_await admin.get_status());
+Task<std::vector<pb::CheckKeysResponse>> check_gateway_keys(NodeEnvironment environment,
+                                                            const pb::ClusterStatus& status,
+                                                            pb::CheckKeysRequest request,
+                                                            std::string_view consequence) {
   std::vector<pb::CheckKeysResponse> responses;
   TaskScope scope;
   for (const pb::ClusterStatus::Node& node : status.nodes()) {
@@ -43,28 +49,34 @@ Task<Result<std::vector<pb::CheckKeysResponse>>> check_gateway_keys(NodeEnvironm
   co_return responses;
 }
 
-Task<Result<KeyRegistry>> open_registry(NodeEnvironment environment, const Settings& settings,
-                                        bool includes_gateway_keys = false) {
+Task<Result<KeyCommand>> start_command(NodeEnvironment environment, const Settings& settings,
+                                       bool includes_gateway_keys = false) {
   // etcd does not know the cluster secret, so a controller verifies it. A wrong one would derive wrong key secrets.
   AdminClient admin(environment);
-  ZS_CO_TRY(co_await admin.get_status());
+  ZS_CO_ASSIGN(pb::ClusterStatus status, co_await admin.get_status());
   std::vector<AccessKey> configured_keys;
   if (includes_gateway_keys) {
-    ZS_CO_ASSIGN(const auto responses,
-                 co_await check_gateway_keys(environment, {}, "has not reported its configured key"));
+    const auto responses = co_await check_gateway_keys(environment, status, {}, "has not reported its configured key");
     for (const pb::CheckKeysResponse& response : responses)
       configured_keys.push_back({response.configured_key_id(), ""});
   }
   if (!settings.access_key_id.empty()) configured_keys.push_back({settings.access_key_id, settings.secret_access_key});
-  co_return KeyRegistry(environment.coordinator, settings.cluster_secret, std::move(configured_keys),
-                        settings.previous_cluster_secret);
+  co_return KeyCommand{environment, std::move(status),
+                       KeyRegistry(environment.coordinator, settings.cluster_secret, std::move(configured_keys),
+                                   settings.previous_cluster_secret)};
+}
+
+Task<> wait_for_gateways_to_load_keys(const KeyCommand& command) {
+  pb::CheckKeysRequest request;
+  request.set_loads_keys(true);
+  co_await check_gateway_keys(command.environment, command.status, request, "does not accept the key yet");
 }
 
 // `consequence` starts the error message.
-Task<Result<void>> synchronize_with_drives(NodeEnvironment environment, std::string consequence,
+Task<Result<void>> synchronize_with_drives(const KeyCommand& command, std::string consequence,
                                            pb::SynchronizeKeysRequest request = {}) {
-  const auto reply =
-      co_await call_any_gateway(environment, kSynchronizeKeys, request, /*needs_writes=*/!request.needs_only_restore());
+  const auto reply = co_await call_any_gateway(command.environment, kSynchronizeKeys, request,
+                                               /*needs_writes=*/!request.needs_only_restore(), command.status);
   if (!reply) co_return make_error(ErrorCode::kUnavailable, "{}: {}", consequence, reply.error().message);
   if (reply->is_summarized()) {
     log_warning(
@@ -75,18 +87,19 @@ Task<Result<void>> synchronize_with_drives(NodeEnvironment environment, std::str
   co_return {};
 }
 
-Task<Result<void>> record_change_on_drives(NodeEnvironment environment) {
-  return synchronize_with_drives(environment,
+Task<Result<void>> record_change_on_drives(const KeyCommand& command) {
+  return synchronize_with_drives(command,
                                  "the change is in effect, but would be lost with etcd until a gateway has copied it "
                                  "to the drives, which it keeps trying");
 }
 
 // A gateway also reports success for an etcd that was restored or rebuilt meanwhile.
-Task<Result<void>> record_revocation_on_drives(NodeEnvironment environment, KeyRegistry& registry, std::string id) {
-  ZS_CO_TRY(co_await record_change_on_drives(environment));
-  ZS_CO_ASSIGN(const bool is_stored, co_await registry.is_revoked(id));
+Task<Result<void>> record_revocation_on_drives(KeyCommand& command, std::string id) {
+  ZS_CO_TRY(co_await record_change_on_drives(command));
+  ZS_CO_ASSIGN(const bool is_stored, co_await command.registry.is_revoked(id));
   // The revocations of expired credentials are pruned.
-  if (is_stored || parse_credential_expiration(id).value_or(INT64_MAX) < environment.runtime.get_unix_time_ms() / 1000)
+  if (is_stored ||
+      parse_credential_expiration(id).value_or(INT64_MAX) < command.environment.runtime.get_unix_time_ms() / 1000)
     co_return {};
   co_return make_error(ErrorCode::kUnavailable, "etcd has lost the revocation of access_key_id={}; repeat this command",
                        id);
@@ -96,8 +109,8 @@ void warn_on_error(const Result<void>& result) {
   if (!result) log_warning("{}", result.error().message);
 }
 
-Task<> compare_with_drives(NodeEnvironment environment) {
-  warn_on_error(co_await synchronize_with_drives(environment, "cannot compare etcd with the drives"));
+Task<> compare_with_drives(const KeyCommand& command) {
+  warn_on_error(co_await synchronize_with_drives(command, "cannot compare etcd with the drives"));
 }
 
 std::string describe_revocation(const std::string& id) {
@@ -131,29 +144,30 @@ void print_access_key(const AccessKey& key, bool as_json) {
 }
 
 Task<Result<void>> add_access_key(NodeEnvironment environment, const Settings& settings, bool as_json) {
-  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
-  ZS_CO_ASSIGN(const AccessKey key, co_await registry.add_key());
-  warn_on_error(co_await record_change_on_drives(environment));
+  ZS_CO_ASSIGN(KeyCommand command, co_await start_command(environment, settings));
+  ZS_CO_ASSIGN(const AccessKey key, co_await command.registry.add_key());
+  warn_on_error(co_await record_change_on_drives(command));
+  co_await wait_for_gateways_to_load_keys(command);
   print_access_key(key, as_json);
   co_return {};
 }
 
 Task<Result<void>> list_access_keys(NodeEnvironment environment, const Settings& settings) {
-  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings, /*includes_gateway_keys=*/true));
+  ZS_CO_ASSIGN(KeyCommand command, co_await start_command(environment, settings, /*includes_gateway_keys=*/true));
   // A gateway that has not been restarted lacks the new cluster secret.
-  warn_on_error(co_await registry.encrypt_secrets());
-  co_await compare_with_drives(environment);
-  ZS_CO_ASSIGN(const KeySet keys, co_await registry.read_keys());
+  warn_on_error(co_await command.registry.encrypt_secrets());
+  co_await compare_with_drives(command);
+  ZS_CO_ASSIGN(const KeySet keys, co_await command.registry.read_keys());
   for (const auto& [access_key_id, secret] : keys.secrets) fmt::print("{}\n", access_key_id);
   if (keys.undecryptable_ids.empty()) co_return {};
   co_return make_error(ErrorCode::kInvalidArgument, "{}", describe_undecryptable_key(*keys.undecryptable_ids.begin()));
 }
 
 Task<Result<void>> list_revocations(NodeEnvironment environment, const Settings& settings) {
-  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
-  warn_on_error(co_await registry.clear_recorded_position());
-  co_await compare_with_drives(environment);
-  ZS_CO_ASSIGN(const std::vector<std::string> ids, co_await registry.list_revocations());
+  ZS_CO_ASSIGN(KeyCommand command, co_await start_command(environment, settings));
+  warn_on_error(co_await command.registry.clear_recorded_position());
+  co_await compare_with_drives(command);
+  ZS_CO_ASSIGN(const std::vector<std::string> ids, co_await command.registry.list_revocations());
   for (const std::string& id : ids) {
     if (parse_cutoff_id(id) == 0) fmt::print("{} {}\n", id, describe_revocation(id));
   }
@@ -162,13 +176,13 @@ Task<Result<void>> list_revocations(NodeEnvironment environment, const Settings&
 
 Task<Result<void>> enable_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id,
                                      EnableKeyOptions options) {
-  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings, /*includes_gateway_keys=*/true));
+  ZS_CO_ASSIGN(KeyCommand command, co_await start_command(environment, settings, /*includes_gateway_keys=*/true));
   pb::SynchronizeKeysRequest request;
   request.set_needs_only_restore(true);
   ZS_CO_TRY(co_await synchronize_with_drives(
-      environment, "the key stays disabled, because the revocations on the drives cannot be restored", request));
-  ZS_CO_TRY(co_await registry.enable_key(access_key_id, options));
-  ZS_CO_ASSIGN(const std::vector<LostRevocations> lost_revocations, co_await registry.list_lost_revocations());
+      command, "the key stays disabled, because the revocations on the drives cannot be restored", request));
+  ZS_CO_TRY(co_await command.registry.enable_key(access_key_id, options));
+  ZS_CO_ASSIGN(const std::vector<LostRevocations> lost_revocations, co_await command.registry.list_lost_revocations());
   for (const LostRevocations& lost : lost_revocations) {
     if (lost.expiration_unix_s < environment.runtime.get_unix_time_ms() / 1000) continue;
     log_warning(
@@ -176,19 +190,20 @@ Task<Result<void>> enable_access_key(NodeEnvironment environment, const Settings
         "rebuild that expire by {} are invalid: issue them again",
         format_amz_time(lost.expiration_unix_s));
   }
-  warn_on_error(co_await record_change_on_drives(environment));
+  warn_on_error(co_await record_change_on_drives(command));
+  co_await wait_for_gateways_to_load_keys(command);
   co_return {};
 }
 
 Task<Result<void>> remove_access_key(NodeEnvironment environment, const Settings& settings, std::string access_key_id) {
-  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings, /*includes_gateway_keys=*/true));
+  ZS_CO_ASSIGN(KeyCommand command, co_await start_command(environment, settings, /*includes_gateway_keys=*/true));
   // After a rebuild, only the drives may know the key.
-  ZS_CO_ASSIGN(const bool is_known, co_await registry.is_known_key(access_key_id));
-  if (!is_known) co_await compare_with_drives(environment);
+  ZS_CO_ASSIGN(const bool is_known, co_await command.registry.is_known_key(access_key_id));
+  if (!is_known) co_await compare_with_drives(command);
   // An earlier command may have removed the key from etcd only.
-  ZS_CO_ASSIGN(const bool is_removed, co_await registry.is_revoked(access_key_id));
-  if (!is_removed) ZS_CO_TRY(co_await registry.remove_key(access_key_id));
-  co_return co_await record_revocation_on_drives(environment, registry, access_key_id);
+  ZS_CO_ASSIGN(const bool is_removed, co_await command.registry.is_revoked(access_key_id));
+  if (!is_removed) ZS_CO_TRY(co_await command.registry.remove_key(access_key_id));
+  co_return co_await record_revocation_on_drives(command, access_key_id);
 }
 
 Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings& settings, CredentialRequest request,
@@ -198,8 +213,8 @@ Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings&
                          request.bucket);
   }
   ZS_CO_ASSIGN(const uint32_t actions, parse_actions(request.actions));
-  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
-  ZS_CO_ASSIGN(const KeySet keys, co_await registry.read_keys());
+  ZS_CO_ASSIGN(KeyCommand command, co_await start_command(environment, settings));
+  ZS_CO_ASSIGN(const KeySet keys, co_await command.registry.read_keys());
   const std::string& parent_id = request.parent_key_id.empty() ? settings.access_key_id : request.parent_key_id;
   const auto parent = keys.secrets.find(parent_id);
   if (parent == keys.secrets.end())
@@ -210,7 +225,7 @@ Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings&
       (environment.runtime.get_unix_time_ms() / 1000) + static_cast<int64_t>(request.lifetime_seconds);
   CredentialScope scope{
       .bucket = request.bucket, .prefix = request.prefix, .actions = actions, .expiration_unix_s = expiration};
-  ZS_CO_ASSIGN(scope.revocation_generation, co_await registry.read_revocation_generation());
+  ZS_CO_ASSIGN(scope.revocation_generation, co_await command.registry.read_revocation_generation());
   ZS_CO_ASSIGN(const Credentials credentials, issue_credentials({parent->first, parent->second}, scope));
   if (request.prefix.empty())
     log_warning("--prefix is empty, so the credential covers all of bucket={}", request.bucket);
@@ -222,34 +237,32 @@ Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings&
 }
 
 Task<Result<void>> revoke_credential(NodeEnvironment environment, const Settings& settings, std::string access_key_id) {
-  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
-  ZS_CO_TRY(co_await registry.revoke_credentials(access_key_id));
-  co_return co_await record_revocation_on_drives(environment, registry, access_key_id);
+  ZS_CO_ASSIGN(KeyCommand command, co_await start_command(environment, settings));
+  ZS_CO_TRY(co_await command.registry.revoke_credentials(access_key_id));
+  co_return co_await record_revocation_on_drives(command, access_key_id);
 }
 
 Task<Result<void>> revoke_session(NodeEnvironment environment, const Settings& settings, std::string session_name) {
-  ZS_CO_ASSIGN(KeyRegistry registry, co_await open_registry(environment, settings));
+  ZS_CO_ASSIGN(KeyCommand command, co_await start_command(environment, settings));
   ZS_CO_ASSIGN(const ClusterVersion version, co_await read_cluster_version(environment.coordinator));
   ZS_CO_TRY(check_feature_enabled(version, Feature::kSessions));
   // A rebuilt etcd lacks the name's earlier revocations until the drives have restored them. A revision that is taken
   // before that may be too low.
   pb::SynchronizeKeysRequest restore_request;
   restore_request.set_needs_only_restore(true);
-  ZS_CO_ASSIGN(const int64_t rebuild_revision, co_await registry.read_rebuild_revision());
-  ZS_CO_ASSIGN(const RecordedPosition recorded, co_await registry.read_recorded_position());
+  ZS_CO_ASSIGN(const int64_t rebuild_revision, co_await command.registry.read_rebuild_revision());
+  ZS_CO_ASSIGN(const RecordedPosition recorded, co_await command.registry.read_recorded_position());
   if (recorded.revision < rebuild_revision) {
     ZS_CO_TRY(co_await synchronize_with_drives(
-        environment, "nothing is revoked, because the revocations on the drives cannot be restored", restore_request));
+        command, "nothing is revoked, because the revocations on the drives cannot be restored", restore_request));
   }
-  ZS_CO_ASSIGN(const uint64_t revision, co_await registry.revoke_session(session_name));
+  ZS_CO_ASSIGN(const uint64_t revision, co_await command.registry.revoke_session(session_name));
   // Credentials that are issued after this command must not get the previous revision.
   pb::CheckKeysRequest request;
   request.set_loads_revocations(true);
-  const auto responses =
-      co_await check_gateway_keys(environment, request, "applies the revocation only once it reaches etcd");
-  if (!responses) log_warning("cannot notify the gateways: {}", responses.error().message);
+  co_await check_gateway_keys(environment, command.status, request, "applies the revocation only once it reaches etcd");
   co_return co_await record_revocation_on_drives(
-      environment, registry, make_session_revocation_id({.name = session_name, .revision = revision}));
+      command, make_session_revocation_id({.name = session_name, .revision = revision}));
 }
 
 }  // namespace zonestore

@@ -4,11 +4,10 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support.faults import crash_nodes, wait_until_healthy
+from support.faults import crash_nodes
 from support.full_cluster import SHAPE, connect_without_retries, fill_cluster_completely
 from support.operations import SMALL_SHAPE, connect_client
-from support.process import BINARY, run_failing_command, wait_until
-from support.raw_http import RawClient
+from support.process import BINARY, run_failing_command
 from support.s3 import KIB, MIB, append_object, expect_error, read_object
 
 
@@ -179,11 +178,6 @@ def test_quota_and_usage_survive_a_failover_and_a_rebuild(start_cluster):
     cluster.run_command("cluster", "up", "--empty-etcd")
     cluster.run_command("rebuild")
     cluster.run_command("key", "enable", cluster.credentials["access_key_id"])
-    wait_until_healthy(cluster)
-    wait_until(
-        lambda: RawClient(cluster.endpoints[0], cluster.credentials).send_request("GET", "/").status == 200,
-        "the key is accepted",
-    )
     expect_full_quota(gateway_index=0)
 
 

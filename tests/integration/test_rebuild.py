@@ -31,7 +31,7 @@ def can_list(client):
 def enable_key(cluster, credentials):
     cluster.run_command("key", "enable", credentials["access_key_id"])
     client = create_gateway_client(cluster, credentials)
-    wait_until(lambda: can_list(client), "the key is valid")
+    assert can_list(client)
     return client
 
 

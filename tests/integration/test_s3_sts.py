@@ -163,9 +163,6 @@ def test_revocation_covers_earlier_credentials_of_the_session_and_survives_a_reb
     cluster.start(empty_etcd=True)
     cluster.run_command("rebuild")
     cluster.run_command("key", "enable", cluster.credentials["access_key_id"])
-    for endpoint in cluster.endpoints:
-        url = create_client(endpoint, cluster.credentials).generate_presigned_url("head_bucket", {"Bucket": "trips"})
-        wait_until(lambda url=url: requests.head(url, timeout=60).ok, f"{endpoint} accepts the access key")
     assert (list_outcomes(revoked), list_outcomes(valid + other)) == ({False}, {True})
     cluster.run_command("credential", "revoke", "--session-name", "vehicle-1")
     assert (list_outcomes(valid), list_outcomes(other)) == ({False}, {True})

@@ -63,6 +63,17 @@ Task<Result<void>> KeyLoader::apply_change_log() {
   co_return {};
 }
 
+Task<Result<void>> KeyLoader::apply_key_changes() {
+  const TimePoint deadline = runtime_.get_time() + kKeyCheckTimeout;
+  ZS_CO_TRY(co_await apply_change_log());
+  for (const uint64_t change_count = key_change_count_; loaded_key_change_count_ < change_count;) {
+    if (runtime_.get_time() >= deadline)
+      co_return make_error(ErrorCode::kTimeout, "the keys are not loaded: {}", load_error_);
+    co_await keys_loaded_.wait_until(runtime_, deadline);
+  }
+  co_return {};
+}
+
 Task<> KeyLoader::reload_changed_keys() {
   while (true) {
     while (loaded_key_change_count_ == key_change_count_) co_await keys_changed_.wait();
@@ -72,6 +83,7 @@ Task<> KeyLoader::reload_changed_keys() {
     cache_.set_load_error(load_error_);
     if (result) {
       loaded_key_change_count_ = change_count;
+      keys_loaded_.notify_all();
     } else {
       co_await runtime_.sleep_for(kRetryInterval);
     }

@@ -27,6 +27,8 @@ class KeyLoader {
   std::string get_stale_reason() const;
   // Applies the latest revocations, without waiting for the next poll.
   Task<Result<void>> apply_change_log();
+  // The same, and then waits for up to kKeyCheckTimeout until the keys are loaded.
+  Task<Result<void>> apply_key_changes();
 
  private:
   Task<> poll_changes();
@@ -51,6 +53,7 @@ class KeyLoader {
   uint64_t key_change_count_ = 0;
   uint64_t loaded_key_change_count_ = 0;
   Condition keys_changed_;
+  Condition keys_loaded_;
   int64_t rebuild_revision_ = 0;  // As of the secrets in the cache.
 
   TimePoint up_to_date_time_;
