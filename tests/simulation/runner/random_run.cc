@@ -6,6 +6,7 @@
 #include "simulation/runner/coordinator_loss.h"
 #include "simulation/runner/test_harness.h"
 #include "simulation/workload/kept_workload.h"
+#include "simulation/workload/quota_workload.h"
 #include "simulation/workload/workload.h"
 #include "target/target_node.h"
 
@@ -37,6 +38,7 @@ struct RunConfig {
   int rebuild_count = 0;
   bool has_two_domain_round = false;
   bool switches_coding = false;
+  bool has_quotas = false;
   Duration keep_duration{};  // Of the main bucket.
 };
 
@@ -82,6 +84,8 @@ RunConfig draw_run_config(uint64_t seed, RunFocus focus) {
   config.has_two_domain_round = config.cluster.failure_domain_count <= kReplicaCount + 1 && random.draw_boolean(0.4);
   if (config.cluster.cluster_version > kMinClusterVersion)
     config.keep_duration = random.draw_value<Duration>({0s, 0s, 0s, 5s, kPermanentKeepDuration});
+  config.has_quotas = seed % 3 == 0;
+  config.cluster.gateway.range.min_allowance_bytes = QuotaWorkload::kAllowanceBytes;
   return config;
 }
 
@@ -387,6 +391,7 @@ class RandomRun {
     if (config_.cluster.cluster_version < kMaxClusterVersion && !is_finalized_) scope.spawn(finalize_upgrade());
     if (config_.switches_coding) scope.spawn(switch_coding());
     scope.spawn(kept_workload_.run_administrator(config_.fault_duration));
+    if (config_.has_quotas) scope.spawn(quota_workload_.run_clients(config_.fault_duration));
   }
 
   // The controller refuses a code for which the cluster lacks failure domains or space at that moment.
@@ -438,6 +443,7 @@ class RandomRun {
     co_await scope.join_tasks();
 
     co_await kept_workload_.check_kept_objects();
+    co_await quota_workload_.check_quotas();
 
     // Repair stops at a fill ceiling, so it needs free space.
     begin_phase("repair");
@@ -565,6 +571,7 @@ class RandomRun {
   Workload workload_;
   KeptWorkload kept_workload_{harness_, kMainBucket};
   KeptWorkload temporary_kept_workload_{harness_, kTemporaryBucket};
+  QuotaWorkload quota_workload_{harness_, kept_workload_};
   FaultInjector injector_;
   HealthChecker health_checker_{cluster_, harness_.durability};
   RebuildCommand rebuild_{cluster_};
