@@ -3,7 +3,8 @@
 
 The uploader keeps no state: the object's size is the position to resume from. Run it periodically while the recording
 grows, and with --final once it is complete. The endpoint and credentials come from the AWS_* environment variables.
-It exits with 0 only if the trip equals the recording and, with --final, is closed.
+If the bucket's --close-after has closed the trip at N bytes, the rest of the recording goes to the key KEY.from-N.
+It exits with 0 only if these trips together equal the recording and, with --final, are closed.
 """
 
 import argparse
@@ -27,8 +28,8 @@ MAX_ATTEMPT_COUNT = 20
 GENERATION_HEADER = "x-zonestore-generation"
 
 
-def compute_crc32(recording: BinaryIO, size: int) -> int:
-    recording.seek(0)
+def compute_crc32(recording: BinaryIO, start: int, size: int) -> int:
+    recording.seek(start)
     crc = 0
     for offset in range(0, size, MAX_APPEND_SIZE):
         crc = zlib.crc32(recording.read(min(MAX_APPEND_SIZE, size - offset)), crc)
@@ -45,15 +46,15 @@ def head_trip(client: Any, bucket: str, key: str) -> Any:
         return {"ContentLength": 0}
 
 
-def find_resume_offset(head: Any, recording: BinaryIO, size: int) -> int | None:
-    """Returns None unless the trip can be a prefix of the recording, which may have lost its tail in a power cut."""
+def find_resume_offset(head: Any, recording: BinaryIO, start: int, size: int) -> int | None:
+    """Returns None unless the trip can be a prefix of those bytes. The recording may lose its tail in a power cut."""
     stored_size = int(head["ContentLength"])
     if stored_size > size:
         return None
     # A multipart upload's composite checksum ends in -PARTCOUNT, and is not that of its bytes.
     if "ChecksumCRC32" not in head or "-" in head["ChecksumCRC32"]:
         return 0  # The gateway compares appends below the trip's size with the stored bytes.
-    is_prefix = base64.b64decode(head["ChecksumCRC32"]) == compute_crc32(recording, stored_size).to_bytes(4)
+    is_prefix = base64.b64decode(head["ChecksumCRC32"]) == compute_crc32(recording, start, stored_size).to_bytes(4)
     return stored_size if is_prefix else None
 
 
@@ -130,32 +131,55 @@ def append_bytes(client: Any, bucket: str, key: str, offset: int, body: bytes) -
         time.sleep(random.uniform(0, min(0.25 * 2**attempt_count, 20)))
 
 
-def upload_recording(path: Path, bucket: str, key: str, is_complete: bool, follows_owner: bool = False) -> int:
+def is_trip_closed(head: Any) -> bool:
+    return "x-zonestore-final" in head.get("ResponseMetadata", {}).get("HTTPHeaders", {})
+
+
+def upload_trip(client: Any, bucket: str, key: str, recording: BinaryIO, start: int) -> tuple[int, bool]:
+    """Uploads the recording from `start`. Returns the trip's size, and whether it is closed before the end."""
+    head = head_trip(client, bucket, key)
+    while True:
+        # After the HEAD, because another run may have uploaded new bytes.
+        recorded_size = recording.seek(0, os.SEEK_END) - start
+        offset = find_resume_offset(head, recording, start, recorded_size)
+        if offset is None:
+            description = f"the {head['ContentLength']} bytes of {bucket}/{key}"
+            raise SystemExit(f"{description} are not a prefix of the recording: use another key")
+        size = head["ContentLength"] if is_trip_closed(head) else recorded_size
+        if offset == size:
+            return size, size < recorded_size
+        try:
+            while offset < size:
+                recording.seek(start + offset)
+                offset = append_bytes(client, bucket, key, offset, recording.read(min(MAX_APPEND_SIZE, size - offset)))
+        except ClientError as error:
+            if error.response["Error"]["Code"] != "ObjectNotAppendable":
+                raise
+        # An append whose bytes are already stored succeeds even if further bytes follow them.
+        head = head_trip(client, bucket, key)
+        if offset >= size and head["ContentLength"] <= size:
+            return size, size < recorded_size
+
+
+def upload_recording(path: Path, bucket: str, key: str, is_complete: bool, follows_owner: bool = False) -> None:
     client = boto3.client("s3", config=Config(retries={"mode": "standard", "total_max_attempts": MAX_ATTEMPT_COUNT}))
     GenerationCondition(client)
     if follows_owner:
         OwnerRouting(client)
+    trip_key, start = key, 0
     with path.open("rb") as recording:
-        head = head_trip(client, bucket, key)
-        while True:
-            size = recording.seek(0, os.SEEK_END)  # After the HEAD, because another run may have uploaded new bytes.
-            offset = find_resume_offset(head, recording, size)
-            if offset is None:
-                description = f"the {head['ContentLength']} bytes of {bucket}/{key}"
-                raise SystemExit(f"{description} are not a prefix of the recording: use another key")
-            if offset == size:
-                break
-            while offset < size:
-                recording.seek(offset)
-                offset = append_bytes(client, bucket, key, offset, recording.read(min(MAX_APPEND_SIZE, size - offset)))
-            # An append whose bytes are already stored succeeds even if further bytes follow them.
-            head = head_trip(client, bucket, key)
-            if head["ContentLength"] <= size:
-                break
+        size, has_successor = upload_trip(client, bucket, trip_key, recording, start)
+        while has_successor:
+            if size == 0:
+                raise SystemExit(f"{bucket}/{trip_key} is closed and empty: use another key")
+            print(f"{bucket}/{trip_key} is closed at {size} bytes")
+            start += size
+            trip_key = f"{key}.from-{start}"
+            size, has_successor = upload_trip(client, bucket, trip_key, recording, start)
     if is_complete:
         client.meta.events.register("before-sign.s3.PutObject", add_final_header)
-        append_bytes(client, bucket, key, size, b"")
-    return size
+        append_bytes(client, bucket, trip_key, size, b"")
+    print(f"{bucket}/{trip_key} has {size} bytes")
 
 
 def main() -> None:
@@ -169,12 +193,9 @@ def main() -> None:
     parser.add_argument("--follow-owner", action="store_true", help="send appends to the gateway that owns the trip")
     arguments = parser.parse_args()
     try:
-        size = upload_recording(
-            arguments.recording, arguments.bucket, arguments.key, arguments.final, arguments.follow_owner
-        )
+        upload_recording(arguments.recording, arguments.bucket, arguments.key, arguments.final, arguments.follow_owner)
     except (BotoCoreError, ClientError, OSError) as error:
         raise SystemExit(f"cannot upload {arguments.bucket}/{arguments.key}: {error}") from error
-    print(f"{arguments.bucket}/{arguments.key} has {size} bytes")
 
 
 if __name__ == "__main__":

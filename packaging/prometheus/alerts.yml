@@ -85,6 +85,18 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is full or too slow for its access log."
 
+      - alert: ZoneStoreEventsDelayed
+        expr: max by (job, bucket, webhook) (zonestore_event_backlog_age_seconds) > 300
+        labels: {severity: warning}
+        annotations:
+          summary: "Events of bucket {{ $labels.bucket }} have awaited webhook {{ $labels.webhook }} for five minutes."
+
+      - alert: ZoneStoreEventsDropped
+        expr: sum by (job) (increase(zonestore_events_dropped_total[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A backlog of events is full, so its receiver has to list keys. Run `zonestore status`."
+
       - alert: ZoneStoreNodeLogIncomplete
         expr: max by (job, instance) (increase(zonestore_node_log_dropped_lines[1h])) > 0
         labels: {severity: warning}

@@ -219,3 +219,18 @@ tests:
         eval_time: 90m
         exp_samples:
           - {labels: '{alertname="ZoneStoreControlPlaneAtRisk", severity="critical", job="z", code="etcd_full"}', value: 1}
+
+  - interval: 1m
+    input_series:
+      - *controller
+      - series: zonestore_event_backlog_age_seconds{job="z", bucket="b", webhook="w"}
+        values: 1x80 60+60x30
+      - series: zonestore_events_dropped_total{job="z", instance="g"}
+        values: 0x85 5x30
+    promql_expr_test:
+      - *no_alert
+      - expr: *firing
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="ZoneStoreEventsDelayed", severity="warning", job="z", bucket="b", webhook="w"}', value: 1}
+          - {labels: '{alertname="ZoneStoreEventsDropped", severity="critical", job="z"}', value: 1}

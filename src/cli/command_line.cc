@@ -17,7 +17,9 @@
 #include "cli/quota_commands.h"
 #include "cli/rebuild_command.h"
 #include "cli/settings_check.h"
+#include "cli/webhook_commands.h"
 #include "controller/cluster_creation.h"
+#include "protocol/events.h"
 
 namespace zonestore {
 namespace {
@@ -324,14 +326,52 @@ void add_deleted_commands(CLI::App& app) {
 void add_bucket_command(CLI::App& app) {
   CLI::App& bucket =
       *app.add_subcommand("bucket", "Manage bucket settings that S3 has no API for")->require_subcommand();
-  CLI::App* set = add_admin_command(bucket, "set", "Change settings of a bucket",
-                                    [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
-                                      return set_keep_deleted(environment, get_text(command, "bucket"),
-                                                              get_text(command, "--keep-deleted"));
+  const auto options = std::make_shared<BucketOptions>();
+  CLI::App* set = add_admin_command(
+      bucket, "set", "Change settings of a bucket",
+      [options](NodeEnvironment environment, const Settings&, const CLI::App&) {
+        if (options->keep_deleted.empty() && options->close_after.empty() && options->max_event_backlog_count == 0)
+          throw CLI::RequiredError("--keep-deleted, --close-after or --max-event-backlog");
+        return set_bucket_options(environment, *options);
+      });
+  set->add_option("bucket", options->bucket)->required();
+  set->add_option("--keep-deleted", options->keep_deleted,
+                  "Keep every deleted or replaced object this long, such as 7d. 0s turns it off")
+      ->type_name("DURATION");
+  set->add_option("--close-after", options->close_after,
+                  "Close each trip that has had no append for this long, such as 1h. 0s turns it off")
+      ->type_name("DURATION");
+  set->add_option(
+         "--max-event-backlog", options->max_event_backlog_count,
+         fmt::format("Keep up to this many undelivered events per webhook (default: {})", kDefaultMaxBacklogCount))
+      ->check(CLI::Range(int64_t{1}, int64_t{1'000'000'000'000}))
+      ->type_name("COUNT");
+}
+
+void add_webhook_commands(CLI::App& app) {
+  CLI::App& webhook = *app.add_subcommand("webhook", "Manage the destinations of events")->require_subcommand();
+  const auto options = std::make_shared<WebhookOptions>();
+  CLI::App* add = add_admin_command(webhook, "add", "Name a URL for the events of buckets, and print its secret",
+                                    [options](NodeEnvironment environment, const Settings&, const CLI::App& command) {
+                                      return add_webhook(environment, *options, prints_json(command));
                                     });
-  set->add_option("bucket")->required();
-  set->add_option("--keep-deleted", "Keep every deleted or replaced object this long, such as 7d. 0s turns it off")
-      ->type_name("DURATION")
+  add->add_option("name", options->name)->required();
+  add->add_option("url", options->url)->required();
+  add->add_option("--ca-file", options->ca_file, "The authorities that verify the server (default: the system's)")
+      ->type_name("FILE");
+  add->add_option("--secret-file", options->secret_file, "Holds the secret, whsec_BASE64 (default: a random one)")
+      ->type_name("FILE");
+  add->add_flag("--replace", options->replaces_webhook, "Change an existing webhook. It keeps its backlog and secret");
+  CLI::App* list = add_admin_command(webhook, "list", "List the webhooks",
+                                     [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
+                                       return print_webhooks(environment, prints_json(command));
+                                     });
+  for (CLI::App* command : {add, list}) command->add_flag("--json")->description("Print JSON");
+  add_admin_command(webhook, "remove", "Remove a webhook that no bucket uses, and discard its undelivered events",
+                    [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
+                      return remove_webhook(environment, get_text(command, "name"));
+                    })
+      ->add_option("name")
       ->required();
 }
 
@@ -470,6 +510,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_key_commands(app);
   add_credential_commands(app);
   add_bucket_command(app);
+  add_webhook_commands(app);
   add_deleted_commands(app);
   add_quota_commands(app);
   add_node_command(app, "gateway", run_gateway);

@@ -27,6 +27,12 @@ std::string format_time(int64_t unix_time_ms) {
 
 std::string format_id(const pb::KeptObjectSummary& object) { return fmt::format("{:016x}", object.version()); }
 
+Result<int64_t> parse_option_ms(std::string_view option, const std::string& duration) {
+  const Result<std::chrono::seconds> parsed = parse_duration(duration);
+  if (parsed) return *parsed / 1ms;
+  return make_error(ErrorCode::kInvalidArgument, "{} {}: {}", option, quote_text(duration), parsed.error().message);
+}
+
 // Awaits `visit` for each page of the selection that is not empty.
 Task<Result<void>> visit_pages(NodeEnvironment environment, const KeptSelection& selection,
                                absl::FunctionRef<Task<Result<void>>(const KeptObjects&)> visit) {
@@ -120,22 +126,29 @@ Task<Result<void>> purge_kept_objects(NodeEnvironment environment, KeptSelection
   co_return {};
 }
 
-Task<Result<void>> set_keep_deleted(NodeEnvironment environment, std::string bucket, std::string duration) {
-  const Result<std::chrono::seconds> parsed = parse_duration(duration);
-  if (!parsed) {
-    co_return make_error(ErrorCode::kInvalidArgument, "--keep-deleted {}: {}", quote_text(duration),
-                         parsed.error().message);
-  }
-  ZS_CO_TRY(co_await check_bucket_command(environment, bucket, Feature::kKeptObjects));
+Task<Result<void>> set_bucket_options(NodeEnvironment environment, BucketOptions options) {
   pb::SetBucketRequest request;
-  request.set_bucket(bucket);
-  request.set_keep_deleted_ms(*parsed / 1ms);
-  ZS_CO_TRY(co_await call_any_gateway(environment, kSetBucket, request));
-  if (*parsed == 0s) {
-    fmt::print("From now on, bucket={} keeps only recent trips after their deletion.\n", bucket);
-  } else {
-    fmt::print("From now on, bucket={} keeps every deleted or replaced object for {}.\n", bucket, duration);
+  request.set_bucket(options.bucket);
+  std::vector<std::string> effects;
+  if (!options.keep_deleted.empty()) {
+    ZS_CO_ASSIGN(const int64_t duration_ms, parse_option_ms("--keep-deleted", options.keep_deleted));
+    request.set_keep_deleted_ms(duration_ms);
+    effects.push_back(duration_ms == 0 ? "keeps only recent trips after their deletion"
+                                       : "keeps every deleted or replaced object for " + options.keep_deleted);
   }
+  if (!options.close_after.empty()) {
+    ZS_CO_ASSIGN(const int64_t duration_ms, parse_option_ms("--close-after", options.close_after));
+    request.set_close_after_ms(duration_ms);
+    effects.push_back(duration_ms == 0 ? "leaves idle trips open"
+                                       : "closes each trip that has had no append for " + options.close_after);
+  }
+  if (options.max_event_backlog_count > 0) {
+    request.set_max_event_backlog_count(options.max_event_backlog_count);
+    effects.push_back(fmt::format("keeps up to {} undelivered events per webhook", options.max_event_backlog_count));
+  }
+  ZS_CO_TRY(co_await check_bucket_command(environment, options.bucket, Feature::kEvents));
+  ZS_CO_TRY(co_await call_any_gateway(environment, kSetBucket, request));
+  for (const std::string& effect : effects) fmt::print("From now on, bucket={} {}.\n", options.bucket, effect);
   co_return {};
 }
 

@@ -18,7 +18,15 @@ Task<Result<void>> print_kept_objects(NodeEnvironment environment, KeptSelection
 Task<Result<void>> restore_kept_object(NodeEnvironment environment, std::string bucket, std::string key, std::string id,
                                        bool replaces_object);
 Task<Result<void>> purge_kept_objects(NodeEnvironment environment, KeptSelection selection);
-// `duration` is text such as 90s or 7d.
-Task<Result<void>> set_keep_deleted(NodeEnvironment environment, std::string bucket, std::string duration);
+
+// An empty or zero member leaves its setting unchanged. Durations are text such as 90s or 7d.
+struct BucketOptions {
+  std::string bucket;
+  std::string keep_deleted;
+  std::string close_after;
+  uint64_t max_event_backlog_count = 0;
+};
+
+Task<Result<void>> set_bucket_options(NodeEnvironment environment, BucketOptions options);
 
 }  // namespace zonestore

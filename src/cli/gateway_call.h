@@ -58,7 +58,8 @@ Task<Result<Response>> call_any_gateway(NodeEnvironment environment, RpcMethod<R
       error = reply.error();
       if (error.code == ErrorCode::kNoSuchBucket || error.code == ErrorCode::kNoSuchKey ||
           error.code == ErrorCode::kAlreadyExists || error.code == ErrorCode::kPermissionDenied ||
-          error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kQuotaExceeded)
+          error.code == ErrorCode::kTooLarge || error.code == ErrorCode::kInvalidArgument ||
+          error.code == ErrorCode::kQuotaExceeded)
         break;
     }
     co_await runtime.sleep_for(kRetryInterval);

@@ -76,6 +76,16 @@ Json convert_range(const pb::ClusterStatus::Range& range) {
           {"load", range.load()}};
 }
 
+Json convert_event_backlog(const pb::EventBacklog& backlog) {
+  return {{"bucket", backlog.bucket_name()},
+          {"webhook", backlog.webhook()},
+          {"event_count", backlog.event_count()},
+          {"max_event_count", backlog.max_event_count()},
+          {"age_seconds", static_cast<double>(backlog.age_ms()) / 1000},
+          {"has_dropped_events", backlog.has_dropped_events()},
+          {"error", backlog.error().empty() ? Json() : Json(backlog.error())}};
+}
+
 Json convert_problem(const pb::ClusterStatus::Problem& problem) {
   return {{"code", problem.code()}, {"description", problem.description()}, {"remedy", problem.remedy()}};
 }
@@ -134,6 +144,7 @@ std::string format_status_json(const pb::ClusterStatus& status) {
        {"controller_term", status.controller_term()},
        {"failover_count", status.failover_count()},
        {"planned_change_count", status.planned_change_count()},
+       {"event_backlogs", make_array(status.event_backlogs(), convert_event_backlog)},
        {"problems", make_array(status.problems(), convert_problem)},
        {"ranges", make_array(status.ranges(), convert_range)},
        {"nodes", make_array(status.nodes(), convert_node)}});
@@ -155,6 +166,10 @@ std::string format_status_text(const pb::ClusterStatus& status) {
     if (!status.coding().empty() || status.coded_user_bytes() > 0) text += describe_coding(status);
     text += fmt::format("Objects:    {} in {} ranges{}\nController: {}\n", object_count, status.ranges_size(), remark,
                         status.controller_name());
+    for (const pb::EventBacklog& backlog : status.event_backlogs()) {
+      text += fmt::format("Events:     {} of bucket {} await webhook {}, the oldest for {} s\n", backlog.event_count(),
+                          backlog.bucket_name(), backlog.webhook(), backlog.age_ms() / 1000);
+    }
     if (status.cluster_id() != 0)
       text += fmt::format("Version:    cluster version {}\n", std::max(status.cluster_version(), 1U));
     if (const std::string advice = get_upgrade_advice(status); !advice.empty())

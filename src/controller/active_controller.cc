@@ -10,6 +10,7 @@
 #include "controller/cluster_status.h"
 #include "controller/coding_switch.h"
 #include "controller/drive_replacement_tracker.h"
+#include "controller/event_backlogs.h"
 #include "controller/fill_balance.h"
 #include "controller/starvation_detector.h"
 #include "controller/target_map.h"
@@ -290,6 +291,7 @@ pb::Directives ActiveController::make_directives(const Member& member) const {
   pb::Directives directives;
   directives.set_unix_time_ms(summary_.reference_time_ms);
   stale_drive_policy_.request_scrub(directives);
+  if (member.role == pb::NODE_ROLE_GATEWAY) add_full_backlog_ids(summary_.event_backlogs, directives);
   if (state_.coding_policy.version() > 0) *directives.mutable_coding_policy() = state_.coding_policy;
   const NodeEntry& node = state_.nodes.at(member.id.node_id);
   directives.set_are_absent_drives_repaired(node.is_target() && member.report_count > 0 &&

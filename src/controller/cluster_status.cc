@@ -8,6 +8,7 @@
 #include "cluster/placeable_space.h"
 #include "controller/cluster_creation.h"
 #include "controller/cluster_summary.h"
+#include "controller/event_backlogs.h"
 #include "controller/recovery_problems.h"
 #include "controller/target_map.h"
 #include "controller/zone_size_problems.h"
@@ -74,6 +75,9 @@ class StatusBuilder {
     check_capacity();
     add_problems(Health::kOk, describe_zone_sizes(state_, summary_));
     check_redundancy();
+    status_.mutable_event_backlogs()->Add(summary_.event_backlogs.begin(), summary_.event_backlogs.end());
+    // A receiver is no part of the cluster, and must not stop an operator who waits for `ok`.
+    add_problems(Health::kOk, describe_event_backlogs(summary_.event_backlogs));
     for (const auto& [start_key, range_id] : state_.range_ids) add_range(state_.ranges.at(range_id));
     std::map<std::string, uint32_t> node_ids;
     for (const auto& [node_id, node] : state_.nodes) node_ids[node.record.name()] = node_id;

@@ -1,6 +1,7 @@
 #include "controller/cluster_summary.h"
 
 #include "cluster/placeable_space.h"
+#include "controller/event_backlogs.h"
 #include "controller/target_map.h"
 #include "format/record_limits.h"
 #include "protocol/fill_ceiling.h"
@@ -98,6 +99,7 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
     add_target(summary, node);
     domain_times_ms[node.failure_domain].push_back(state.members.at({.node_id = node_id}).unix_time_ms);
   }
+  summary.event_backlogs = sum_event_backlogs(state);
   summary.reference_time_ms = compute_reference_time_ms(domain_times_ms);
   summary.is_complete = !summary.has_unknown_target && !state.ranges.empty() && state.halt_reason.empty();
   summary.has_verified_copies = summary.awaits_only_placement = summary.is_complete;

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "cluster/zone_sizes.h"
 #include "controller/cluster_state.h"
@@ -50,6 +51,7 @@ struct ClusterSummary {
   bool has_exact_live_bytes = true;
   uint64_t kept_trip_bytes = 0;  // As three replicas, even if they are coded. live_bytes includes the trips.
   uint64_t index_bytes = 0;
+  std::vector<pb::EventBacklog> event_backlogs;
   uint64_t under_replicated_segments = 0;
   uint64_t unverified_segments = 0;  // See pb::RangeReport for these three.
   uint64_t single_copy_segments = 0;

@@ -68,6 +68,8 @@ ReadyOrTask<Result<void>> BucketClient::try_send_write(std::string_view object_k
 Task<Result<void>> BucketClient::send_call(const pb::Bucket& bucket, RangeCall call) {
   if (bucket.predecessor_removed_ms() != 0)
     call.origin.bucket_created_s = static_cast<uint32_t>(bucket.created_ms() / 1000);
+  if (caller_ != nullptr && call.write != nullptr && !call.write->is_append)
+    call.origin.write_source = caller_->get_write_source();
   call.generation = generation_;
   return ranges_->send_call(call, caller_);
 }

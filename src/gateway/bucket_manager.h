@@ -2,6 +2,7 @@
 
 #include "gateway/bucket_catalog.h"
 #include "gateway/range_client.h"
+#include "gateway/webhook_registry.h"
 #include "segment/target_monitor.h"
 
 namespace zonestore {
@@ -10,13 +11,14 @@ namespace zonestore {
 class BucketManager {
  public:
   BucketManager(NodeEnvironment environment, ClusterView& view, BucketCatalog& catalog, RangeClient& ranges,
-                Incarnation& incarnation, const TargetMonitor& targets)
+                Incarnation& incarnation, const TargetMonitor& targets, WebhookRegistry& webhooks)
       : environment_(environment),
         view_(view),
         catalog_(catalog),
         ranges_(ranges),
         incarnation_(incarnation),
-        targets_(targets) {}
+        targets_(targets),
+        webhooks_(webhooks) {}
 
   Task<Result<void>> create_bucket(std::string name, pb::BucketSettings settings, const Caller* caller);
   // Returns only settings that a rebuild of etcd would restore.
@@ -56,6 +58,7 @@ class BucketManager {
   RangeClient& ranges_;
   Incarnation& incarnation_;
   const TargetMonitor& targets_;
+  WebhookRegistry& webhooks_;
 };
 
 }  // namespace zonestore

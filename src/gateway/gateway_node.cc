@@ -42,8 +42,9 @@ struct GatewayNode::Components {
 
   RangeClient ranges{environment, membership, host, incarnation, fence, config.host_id, config.batches_writes};
   BucketCatalog catalog{runtime, environment.coordinator, ranges};
-  BucketManager buckets{environment, membership, catalog, ranges, incarnation, targets};
   SystemRecords system_records{environment, membership, ranges, targets};
+  WebhookRegistry webhooks{system_records, catalog};
+  BucketManager buckets{environment, membership, catalog, ranges, incarnation, targets, webhooks};
   KeptObjectService kept_objects{runtime, membership, catalog, buckets, ranges};
   QuotaService quotas{environment, membership, catalog, system_records};
   ChunkCache chunk_cache{config.chunk_cache_bytes};
@@ -89,6 +90,7 @@ struct GatewayNode::Components {
     host.register_handlers(dispatcher);
     fence.register_handlers(dispatcher);
     kept_objects.register_handlers(dispatcher);
+    webhooks.register_handlers(dispatcher);
     quota_enforcer.register_handlers(dispatcher);
     quotas.register_handlers(dispatcher);
     change_notifier.register_handlers(dispatcher);
@@ -110,6 +112,7 @@ struct GatewayNode::Components {
     // The ranges' own tasks outlive `ranges`, so they must not call it.
     scope.spawn(maintenance.get_lifecycle_rules().serve_confirmations(
         [this] { return confirm_catalog_version(environment.coordinator, ranges); }));
+    scope.spawn(maintenance.get_webhooks().serve_reads([this] { return webhooks.list_webhooks(); }));
     co_await buckets.refresh_buckets(config.bucket_refresh_interval);
   }
 };
@@ -128,6 +131,8 @@ SystemRecords& GatewayNode::get_system_records() { return parts_->system_records
 KeptObjectService& GatewayNode::get_kept_objects() { return parts_->kept_objects; }
 
 QuotaService& GatewayNode::get_quotas() { return parts_->quotas; }
+
+WebhookRegistry& GatewayNode::get_webhooks() { return parts_->webhooks; }
 
 RpcDispatcher& GatewayNode::get_dispatcher() { return parts_->dispatcher; }
 

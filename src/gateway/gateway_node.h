@@ -17,6 +17,7 @@ namespace zonestore {
 class KeptObjectService;
 class QuotaService;
 class ThreadGroup;
+class WebhookRegistry;
 
 struct GatewayConfig {
   std::string name;
@@ -48,6 +49,7 @@ class GatewayNode {
   ObjectService& get_object_service();
   SystemRecords& get_system_records();
   KeptObjectService& get_kept_objects();
+  WebhookRegistry& get_webhooks();
   QuotaService& get_quotas();
   // For the RPC methods that the process serves in addition.
   RpcDispatcher& get_dispatcher();

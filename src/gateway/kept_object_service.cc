@@ -120,6 +120,10 @@ Task<Result<pb::SetBucketResponse>> KeptObjectService::set_bucket(pb::SetBucketR
     // An absent setting is already off, and a full cluster would refuse to add it.
     if (request.keep_deleted_ms() > 0 || (request.has_keep_deleted_ms() && settings.has_keep_deleted_ms()))
       settings.set_keep_deleted_ms(request.keep_deleted_ms());
+    if (request.close_after_ms() > 0 || (request.has_close_after_ms() && settings.has_events()))
+      settings.mutable_events()->set_close_after_ms(request.close_after_ms());
+    if (request.has_max_event_backlog_count())
+      settings.mutable_events()->set_max_backlog_count(request.max_event_backlog_count());
   };
   ZS_CO_TRY(co_await buckets_.update_bucket(request.bucket(), modify, /*caller=*/nullptr));
   co_return {};

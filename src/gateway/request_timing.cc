@@ -58,7 +58,8 @@ void RequestTiming::fill_origin(RequestOrigin& origin) const {
             .bucket_created_s = origin.bucket_created_s,
             .is_presigned = arrival_.is_presigned,
             .is_prompt = is_prompt_,
-            .appears_delayed = appears_delayed_};
+            .appears_delayed = appears_delayed_,
+            .write_source = origin.write_source};
 }
 
 bool RequestTiming::may_be_abandoned() const {

@@ -107,15 +107,18 @@ void BlockBuilder::encode_entry(const Entry& entry, bool has_new_name) {
   const size_t header_offset = entries_.size();
   entries_.push_back(0);
   const bool is_mark = entry.value.type == ValueType::kMark;
+  const bool is_event = entry.value.type == ValueType::kEvent;
   uint8_t header = is_mark ? kMarkEntryHeader : static_cast<uint8_t>(entry.value.type);
+  if (is_event) header = kEventEntryHeader;
   if (has_new_name) header |= encode_name(entry.key.name);
   if (entry.value.type == ValueType::kDeletion) {
     append_varint(entries_, entry.value.flags);
     if (entry.value.flags != 0) encode_times(entry.value);
   } else if (entry.key.position.kind == EntryKind::kObject) {
     header |= encode_object(entry.value);
-  } else if (is_mark) {
+  } else if (is_mark || is_event) {
     append_varint(entries_, entry.key.position.offset);
+    if (is_event) append_string(entries_, entry.value.data);
   } else {
     encode_stream_entry(entry);
   }

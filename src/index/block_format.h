@@ -17,6 +17,8 @@ inline constexpr uint8_t kNarrowSymbolsFlag = 0x40;
 // A deletion has neither a layout nor attributes, so its type with one of those flags has another meaning.
 inline constexpr uint8_t kMarkPrefixHeader = 0x03 | kNewAttributesFlag;  // The next entry's mark follows.
 inline constexpr uint8_t kMarkEntryHeader = 0x03 | kNewLayoutFlag;       // An entry of the mark section.
+// The same holds for an upload.
+inline constexpr uint8_t kEventEntryHeader = 0x07 | kNewLayoutFlag;
 
 // The header byte of a location. On its own, a location is the chunk that follows the previous entry.
 inline constexpr uint8_t kLocationFlag = 0x80;

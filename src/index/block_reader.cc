@@ -122,6 +122,10 @@ bool BlockReader::decode_entry() {
     if (entry_.value.flags != 0) decode_times();
   } else if (entry_.value.type < ValueType::kDeletion) {
     decode_object(header);
+  } else if ((header & (kValueTypeMask | kNewLayoutFlag)) == kEventEntryHeader) {
+    entry_.key.position = {.kind = EntryKind::kEvent, .offset = input_.read_varint()};
+    entry_.value.type = ValueType::kEvent;
+    entry_.value.data = input_.read_string();
   } else {
     decode_stream_entry();
   }

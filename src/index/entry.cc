@@ -32,6 +32,8 @@ void EntrySummary::add_entry(const Entry& entry) {
   } else if (entry.value.type == ValueType::kMark) {
     ++mark_count;
     latest_mark_ms = std::max(latest_mark_ms, decode_mark_time_ms(entry.value.mark));
+  } else if (entry.value.type == ValueType::kEvent) {
+    ++event_count;
   }
 }
 
@@ -43,12 +45,14 @@ void EntrySummary::add_summary(const EntrySummary& other) {
   timed_deletion_count += other.timed_deletion_count;
   latest_deletion_ms = std::max(latest_deletion_ms, other.latest_deletion_ms);
   mark_count += other.mark_count;
+  event_count += other.event_count;
   latest_mark_ms = std::max(latest_mark_ms, other.latest_mark_ms);
   max_version = std::max(max_version, other.max_version);
 }
 
 bool is_tombstone(const EntryValue& value) {
   if (value.type == ValueType::kDeletion || value.type == ValueType::kUpload) return value.flags == 0;
+  if (value.type == ValueType::kEvent) return value.data.empty();
   return value.is_partial() || value.type == ValueType::kStreamTombstone;
 }
 

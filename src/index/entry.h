@@ -9,14 +9,15 @@
 
 namespace zonestore::lsm {
 
-enum class EntryKind : uint8_t { kObject, kStreamTombstone, kLink, kChunk, kUpload, kMark };
+enum class EntryKind : uint8_t { kObject, kStreamTombstone, kLink, kChunk, kUpload, kMark, kEvent };
 
 // Each section is sorted and stored apart, so that a listing of uploads reads no object, and a listing of objects
 // reads no mark of a missing key.
-enum Section : uint8_t { kContentSection, kUploadSection, kMarkSection, kSectionCount };
+enum Section : uint8_t { kContentSection, kUploadSection, kMarkSection, kEventSection, kSectionCount };
 
 inline Section get_section(EntryKind kind) {
   if (kind == EntryKind::kMark) return kMarkSection;
+  if (kind == EntryKind::kEvent) return kEventSection;
   return kind == EntryKind::kUpload ? kUploadSection : kContentSection;
 }
 
@@ -24,7 +25,7 @@ inline Section get_section(EntryKind kind) {
 struct Position {
   StreamId id;
   EntryKind kind = EntryKind::kObject;
-  uint64_t offset = 0;  // Of a mark: 0, or the hash of a former MD5.
+  uint64_t offset = 0;  // Of a mark: 0, or the hash of a former MD5. Of an event: its sequence.
 
   auto operator<=>(const Position&) const = default;
 };
@@ -41,7 +42,7 @@ inline bool is_same_sequence(const EntryKey& left, const EntryKey& right) {
   return left.position.id == right.position.id && left.position.kind == right.position.kind && left.name == right.name;
 }
 
-// The numeric values are stored, except kMark. The first four belong to EntryKind::kObject.
+// The numeric values are stored, except the last two. The first four belong to EntryKind::kObject.
 enum class ValueType : uint8_t {
   kObject,
   kObjectFields,      // Partial: everything but the attributes.
@@ -52,6 +53,7 @@ enum class ValueType : uint8_t {
   kChunk,
   kUpload,
   kMark,
+  kEvent,
 };
 
 // In the stored flags of an object or a deletion.
@@ -74,7 +76,8 @@ struct EntryValue {
   uint64_t append_stamp = 0;   // Object, deletion. It is 0 unless `flags` has kHasAppendStamp.
   std::string_view md5;
   std::string_view checksum;
-  std::string_view data;  // Object: the attributes. Upload: a serialized pb::UploadInfo.
+  // Object: the attributes. Upload: a serialized pb::UploadInfo. Event: a serialized pb::Event, or empty if removed.
+  std::string_view data;
   std::string_view mark;  // Object, deletion, mark: an EncodedMark, or empty.
 
   bool is_partial() const { return type == ValueType::kObjectFields || type == ValueType::kObjectAttributes; }
@@ -113,6 +116,7 @@ struct EntrySummary {
   int64_t latest_deletion_ms = 0;
   uint64_t mark_count = 0;  // In the mark section.
   int64_t latest_mark_ms = 0;
+  uint64_t event_count = 0;
   uint64_t max_version = 0;  // Of the entries' positions.
 
   void add_entry(const Entry& entry);

@@ -179,6 +179,26 @@ Result<void> Lookup::scan_uploads(const pb::KeyInterval& interval,
   return {};
 }
 
+Result<bool> Lookup::scan_events(EventPosition& position, std::string_view end_key, size_t entry_count,
+                                 EventVisitor visit) {
+  missing_.readahead_count = kScanReadaheadBlocks;
+  MergingCursor cursor(layers_, kEventSection, missing_);
+  pb::Event event;
+  for (cursor.seek_entry(make_entry_key(position.key, {}, EntryKind::kEvent, position.sequence));
+       missing_.blocks.empty() && entry_count > 0; cursor.move_next(), --entry_count) {
+    const Entry* entry = cursor.get_entry();
+    if (entry == nullptr || !is_before_end(entry->key.name, end_key)) return true;
+    if (const std::string_view data = entry->value.data; !data.empty()) {
+      if (!event.ParseFromArray(data.data(), static_cast<int>(data.size())))
+        return make_error(ErrorCode::kCorruption, "malformed event entry: sequence={}", entry->key.position.offset);
+      visit(entry->key.name, event);
+    }
+    position.key = entry->key.name;
+    position.sequence = entry->key.position.offset + 1;
+  }
+  return false;
+}
+
 std::optional<std::string> find_median_key(const LayerList& layers) {
   std::vector<KeySample> samples;
   for (const auto& layer : layers) layer->sample_keys(kSamplesPerLayer, samples);

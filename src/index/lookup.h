@@ -36,6 +36,7 @@ class Lookup {
   Result<void> scan_uploads(const pb::KeyInterval& interval,
                             absl::FunctionRef<bool(std::string_view, const pb::UploadInfo&)> visit,
                             UploadSelector select, StreamId first_id);
+  Result<bool> scan_events(EventPosition& position, std::string_view end_key, size_t entry_count, EventVisitor visit);
 
  private:
   bool has_stream_tombstone(const Layer& layer, std::string_view name, StreamId id);

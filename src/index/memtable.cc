@@ -113,6 +113,21 @@ void Memtable::put_mark(const EntryKey& key, std::string_view mark) {
   put_value(key, {.type = ValueType::kMark, .mark = mark});
 }
 
+bool Memtable::erase_event(const EntryKey& key) {
+  KeyMap& keys = sections_[kEventSection];
+  const auto entries = keys.find(key.name);
+  if (entries == keys.end()) return false;
+  SlotMap& slots = entries->second->slots;
+  const auto slot = slots.find(key.position);
+  if (slot == slots.end()) return false;
+  memory_bytes_ -= sizeof(SlotMap::value_type) + sizeof(OwnedValue) + slot->second.owned->data.size();
+  slots.erase(slot);
+  if (!slots.empty()) return true;
+  memory_bytes_ -= sizeof(KeyMap::value_type) + sizeof(KeyEntries) + key.name.size();
+  keys.erase(entries);
+  return true;
+}
+
 // A new value has `type`, so folding it changes nothing.
 Memtable::OwnedValue& Memtable::get_or_create_value(const EntryKey& key, ValueType type) {
   KeyEntries& entries = get_or_create_entries(key);

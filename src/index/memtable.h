@@ -28,6 +28,8 @@ class Memtable final : public Layer {
   // Requires: this memtable has the object entry of `name`.
   void set_object_mark(std::string_view name, std::string_view mark);
   void put_mark(const EntryKey& key, std::string_view mark);
+  // Returns false if this memtable has no such entry.
+  bool erase_event(const EntryKey& key);
 
   bool empty() const { return std::ranges::all_of(sections_, &KeyMap::empty); }
   // Has only `latest_mark_ms`, and in `byte_count` an upper bound of the section's encoded size.

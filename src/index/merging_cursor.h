@@ -22,6 +22,8 @@ class MergingCursor final : public Cursor {
   void move_next() override;
   // Moves to the first entry of the next index key.
   void skip_name();
+  // Whether an older layer has an entry with the current key too.
+  bool hides_older_entry() const { return tied_count_ > 1; }
 
  private:
   struct Input {

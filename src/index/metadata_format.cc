@@ -56,6 +56,7 @@ void encode_descriptor(const Block& block, pb::IndexBlockDescriptor& descriptor)
   descriptor.set_latest_deletion_ms(summary.latest_deletion_ms);
   descriptor.set_mark_count(summary.mark_count);
   descriptor.set_latest_mark_ms(summary.latest_mark_ms);
+  descriptor.set_event_count(summary.event_count);
   descriptor.set_max_version(summary.max_version);
 }
 
@@ -73,6 +74,7 @@ BlockMetadata decode_descriptor(const pb::IndexBlockDescriptor& descriptor, uint
                       .latest_deletion_ms = descriptor.latest_deletion_ms(),
                       .mark_count = descriptor.mark_count(),
                       .latest_mark_ms = descriptor.latest_mark_ms(),
+                      .event_count = descriptor.event_count(),
                       .max_version = descriptor.max_version()}};
 }
 

@@ -175,6 +175,18 @@ void ObjectIndex::limit_marks(uint64_t max_bytes) {
   state.runs.limit_marks(max_bytes, unstored);
 }
 
+void ObjectIndex::put_event(std::string_view key, const pb::Event& event) {
+  const std::string data = event.SerializeAsString();
+  implementation_->memtable->put_value(make_entry_key(key, {}, EntryKind::kEvent, event.sequence()),
+                                       {.type = ValueType::kEvent, .data = data});
+}
+
+void ObjectIndex::remove_event(std::string_view key, uint64_t sequence) {
+  const EntryKey entry_key = make_entry_key(key, {}, EntryKind::kEvent, sequence);
+  lsm::Memtable& memtable = *implementation_->memtable;
+  if (!memtable.erase_event(entry_key)) memtable.put_value(entry_key, {.type = ValueType::kEvent});
+}
+
 void ObjectIndex::add_deleted_bucket(uint64_t bucket_id) { implementation_->runs.add_deleted_bucket(bucket_id); }
 
 bool ObjectIndex::is_bucket_deleted(uint64_t bucket_id) const {
@@ -318,6 +330,12 @@ Result<void> ObjectIndex::scan_uploads(const pb::KeyInterval& interval,
       implementation_->begin_lookup().scan_uploads(interval, visit, select, first_id));
 }
 
+Result<bool> ObjectIndex::scan_events(EventPosition& position, std::string_view end_key, size_t entry_count,
+                                      EventVisitor visit) {
+  return implementation_->finish_lookup(
+      implementation_->begin_lookup().scan_events(position, end_key, entry_count, visit));
+}
+
 void ObjectIndex::freeze_mutations() {
   Implementation& state = *implementation_;
   if (has_exact_usage()) state.frozen_live_count = state.live.get_entry_count();
@@ -391,7 +409,7 @@ IndexStatistics ObjectIndex::get_statistics() const {
     statistics.memory_bytes += memtable->get_memory_bytes();
   }
   const uint64_t entry_count = summary.object_count + summary.chunk_count + summary.tombstone_count +
-                               summary.timed_deletion_count + summary.mark_count;
+                               summary.timed_deletion_count + summary.mark_count + summary.event_count;
   statistics.deleted_trip_bytes =
       summary.byte_count / std::max<uint64_t>(entry_count, 1) * summary.timed_deletion_count;
   if (has_exact_usage()) statistics.object_count = state.live.get_object_count();

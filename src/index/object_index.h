@@ -11,6 +11,7 @@
 #include "base/buffer.h"
 #include "base/result.h"
 #include "format/record_limits.h"
+#include "protocol/events.pb.h"
 #include "protocol/key_mark.h"
 #include "protocol/object_fields.h"
 #include "protocol/segment.pb.h"
@@ -82,6 +83,13 @@ struct IndexStatistics {
 enum class UploadStep : uint8_t { kVisit, kSkipVersion, kStop };
 using UploadSelector = absl::FunctionRef<UploadStep(std::string_view key, StreamId id)>;
 
+// The first event that a scan has not visited.
+struct EventPosition {
+  std::string key;
+  uint64_t sequence = 0;
+};
+using EventVisitor = absl::FunctionRef<void(std::string_view key, const pb::Event&)>;
+
 // Which merges are due. Block relocations always are.
 enum class MergeMode : uint8_t { kNone, kAmortized, kAllRuns };
 
@@ -126,6 +134,9 @@ class ObjectIndex {
   void put_former_md5(std::string_view key, uint32_t hash, std::string_view mark);
   // If the entries of these two calls exceed `max_bytes`, replaces all of them by KeyState::range_mark_ms.
   void limit_marks(uint64_t max_bytes);
+  // Each is called at most once for a key and a sequence. An event that is removed before a checkpoint leaves no entry.
+  void put_event(std::string_view key, const pb::Event& event);
+  void remove_event(std::string_view key, uint64_t sequence);
   // Ends the retention of the bucket's deletion times. An IndexCheckpoint does not store that.
   void add_deleted_bucket(uint64_t bucket_id);
   bool is_bucket_deleted(uint64_t bucket_id) const;
@@ -172,6 +183,9 @@ class ObjectIndex {
   Result<void> scan_uploads(
       const pb::KeyInterval& interval, absl::FunctionRef<bool(std::string_view, const pb::UploadInfo&)> visit,
       UploadSelector select = [](std::string_view, StreamId) { return UploadStep::kVisit; }, StreamId first_id = {});
+  // Visits the events among the next `entry_count` entries, by key and sequence, and advances `position` past them,
+  // also before kUnavailable. Returns whether it has reached `end_key`.
+  Result<bool> scan_events(EventPosition& position, std::string_view end_key, size_t entry_count, EventVisitor visit);
 
   // Fixes the contents of the next checkpoint: every mutation so far, and no later one.
   void freeze_mutations();

@@ -250,7 +250,7 @@ RunSet::EntryCounts RunSet::count_entries(uint64_t live_count) const {
   }
   const uint64_t stored_count = total.object_count + total.chunk_count;
   const uint64_t hidden_count = runs_.size() > 1 ? stored_count - std::min(stored_count, live_count) : 0;
-  return {.retained_count = live_count + total.timed_deletion_count - expired_count,
+  return {.retained_count = live_count + total.event_count + total.timed_deletion_count - expired_count,
           .dead_count = hidden_count + total.tombstone_count + expired_count};
 }
 
@@ -272,7 +272,8 @@ uint64_t RunSet::estimate_garbage_bytes(uint64_t live_count) const {
   // The counts omit the uploads and marks, so their bytes must not raise the mean size of an entry.
   uint64_t byte_count = 0;
   for (const auto& run : runs_) {
-    for (const TablePointer& table : run->get_tables()) byte_count += table->section_byte_counts[kContentSection];
+    for (const TablePointer& table : run->get_tables())
+      byte_count += table->section_byte_counts[kContentSection] + table->section_byte_counts[kEventSection];
   }
   return mark_bytes + (byte_count / (retained_count + dead_count) * dead_count);
 }

@@ -21,6 +21,12 @@ MergingCursor& select_lower_name(MergingCursor& left, MergingCursor& right) {
   return left.get_entry() == nullptr || right.get_entry()->key.name < left.get_entry()->key.name ? right : left;
 }
 
+// An event is stored only once, so its tombstone has nothing else to hide.
+bool removes_merged_event(const MergingCursor& cursor) {
+  const EntryValue& value = cursor.get_entry()->value;
+  return value.type == ValueType::kEvent && is_tombstone(value) && cursor.hides_older_entry();
+}
+
 class TableBuilder {
  public:
   TableBuilder(Runtime& runtime, MergeInput input, IndexOptions options)
@@ -35,10 +41,12 @@ class TableBuilder {
     MergingCursor content(input_.layers, kContentSection, missing_);
     MergingCursor uploads(input_.layers, kUploadSection, missing_);
     MergingCursor marks(input_.layers, kMarkSection, missing_);
-    for (MergingCursor* cursor : {&content, &uploads, &marks}) cursor->seek_entry({.name = input_.interval.start()});
+    MergingCursor events(input_.layers, kEventSection, missing_);
+    for (MergingCursor* cursor : {&content, &uploads, &marks, &events})
+      cursor->seek_entry({.name = input_.interval.start()});
     size_t step_cost = 0;
     while (true) {
-      MergingCursor& cursor = select_lower_name(content, select_lower_name(uploads, marks));
+      MergingCursor& cursor = select_lower_name(content, select_lower_name(select_lower_name(uploads, marks), events));
       const Entry* entry = cursor.get_entry();
       if (entry == nullptr || !is_before_end(entry->key.name, table_.interval.end())) break;
       if (final_name_ && entry->key.name != *final_name_) {
@@ -49,7 +57,7 @@ class TableBuilder {
       }
       if (entry->has_mark() && has_expired_mark(*entry)) {
         add_without_mark(*entry);
-      } else if (!is_obsolete(*entry)) {
+      } else if (!is_obsolete(*entry) && !removes_merged_event(cursor)) {
         add_entry(*entry);
       }
       step_cost += get_merge_cost(*entry);
@@ -58,7 +66,7 @@ class TableBuilder {
       step_cost = 0;
       co_await runtime_.wait_for_step();
     }
-    for (const Section section : {kContentSection, kUploadSection, kMarkSection}) {
+    for (const Section section : {kContentSection, kUploadSection, kMarkSection, kEventSection}) {
       if (!block_builders_[section].empty()) finish_block(section);
     }
   }

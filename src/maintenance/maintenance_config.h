@@ -9,6 +9,8 @@
 
 namespace zonestore {
 
+class EventSender;
+
 enum class VictimPolicy : uint8_t {
   kCostBenefit,
   // Ignores the age of the data. It writes slightly less if deletion is independent of age, and more if some objects
@@ -35,6 +37,7 @@ struct MaintenanceConfig {
   Duration zone_report_interval = 1s;
 
   LifecycleConfig lifecycle;
+  EventSender* event_sender = nullptr;  // It outlives the thread's node. Without it, no event is delivered.
 };
 
 }  // namespace zonestore

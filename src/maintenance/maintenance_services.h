@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "cluster/node_environment.h"
+#include "events/webhook_cache.h"
 #include "lifecycle/lifecycle_rules.h"
 #include "maintenance/kept_trip_budget.h"
 #include "maintenance/maintenance_config.h"
@@ -35,6 +36,7 @@ class MaintenanceServices final : public WriteAdmission, private WriteThrottle::
   KeepPolicy get_default_keep_policy() override { return {config_.lifecycle.day_length, &kept_trips_}; }
   Result<void> admit_ranges(uint32_t added_count) { return space_.admit_ranges(added_count); }
   LifecycleRuleCache& get_lifecycle_rules() { return lifecycle_rules_; }
+  WebhookCache& get_webhooks() { return webhooks_; }
 
  private:
   friend class RangeMaintenance;
@@ -51,6 +53,7 @@ class MaintenanceServices final : public WriteAdmission, private WriteThrottle::
   WriteThrottle throttle_{segments_, space_, *this};
   KeptTripBudget kept_trips_{environment_.runtime, space_};
   LifecycleRuleCache lifecycle_rules_;
+  WebhookCache webhooks_{environment_.runtime};
   Condition evacuation_ended_;
   std::vector<RangeMaintenance*> ranges_;  // In construction order.
   WriteQueue write_queue_{environment_.runtime, throttle_};

@@ -26,6 +26,8 @@ RangeMaintenance::RangeMaintenance(Range& range, MaintenanceServices& services)
   scope_.spawn(mover_.run());
   scope_.spawn(recoder_.run());
   scope_.spawn(lifecycle_.run());
+  scope_.spawn(closer_.run());
+  scope_.spawn(deliverer_.run());
   scope_.spawn(evictor_.run());
 }
 

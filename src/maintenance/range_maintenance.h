@@ -1,5 +1,7 @@
 #pragma once
 
+#include "events/event_deliverer.h"
+#include "lifecycle/idle_trip_closer.h"
 #include "lifecycle/lifecycle_worker.h"
 #include "maintenance/backing_compactor.h"
 #include "maintenance/chunk_copier.h"
@@ -15,8 +17,8 @@
 
 namespace zonestore {
 
-// Runs GC, repair, orphan collection and lifecycle expiry for one range, from construction to destruction. Construct
-// it once the range serves, and destroy it before the range.
+// Runs GC, repair, orphan collection, lifecycle expiry and event delivery for one range, from construction to
+// destruction. Construct it once the range serves, and destroy it before the range.
 class RangeMaintenance {
  public:
   RangeMaintenance(Range& range, MaintenanceServices& services);
@@ -24,10 +26,11 @@ class RangeMaintenance {
   RangeMaintenance& operator=(const RangeMaintenance&) = delete;
   ~RangeMaintenance();
 
-  // Sets the fields about segments and kept trips, as of their last scans.
+  // Sets the fields about segments and kept trips, as of their last scans, and those about events.
   void fill_report(pb::RangeReport& report) const {
     report.MergeFrom(monitor_.get_last_scan().report);
     if (evictor_.get_cohorts().bytes_size() > 0) *report.mutable_kept_cohorts() = evictor_.get_cohorts();
+    deliverer_.fill_report(report);
   }
 
  private:
@@ -46,6 +49,8 @@ class RangeMaintenance {
   ReplicaMover mover_;
   SegmentRecoder recoder_{context_, monitor_, collector_};
   LifecycleWorker lifecycle_;
+  IdleTripCloser closer_{context_.runtime, services_.config_.lifecycle, context_.range};
+  EventDeliverer deliverer_{context_.runtime, context_.range, services_.webhooks_, services_.config_.event_sender};
   KeptTripEvictor evictor_{context_, services_.kept_trips_};
   ChunkCopier chunk_copier_{context_, services_};
   TaskScope scope_;

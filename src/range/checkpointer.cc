@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "range/index_budget.h"
 #include "segment/target_monitor.h"
 
 namespace zonestore {
@@ -16,16 +17,6 @@ constexpr Duration kPollInterval = 500ms;
 constexpr Duration kMaxBacklogWait = 2s;
 // The marks of a range's missing keys: about 2 million, or 1,000 deletions per second.
 constexpr uint64_t kMaxMarkBytes = uint64_t{64} << 20;
-
-// Without free zones for the marks and their merge, they stay within the margin that a checkpoint leaves in its
-// segment.
-uint64_t get_max_mark_bytes(const TargetMonitor& targets) {
-  const uint64_t zone_bytes = std::max<uint64_t>(targets.get_zone_capacity_bytes(), 1);
-  const uint64_t min_bytes = std::min(kMaxMarkBytes, zone_bytes / 16);
-  uint64_t byte_count = kMaxMarkBytes;
-  while (byte_count > min_bytes && !targets.has_data_zones(4 * (1 + (byte_count / zone_bytes)))) byte_count /= 2;
-  return byte_count;
-}
 
 }  // namespace
 
@@ -97,7 +88,7 @@ Task<Result<void>> Checkpointer::write_checkpoint(bool is_final) {
 
 Task<Result<IndexCheckpoint>> Checkpointer::write_index(bool compacts_index) {
   ObjectIndex& index = state_.get_index();
-  index.limit_marks(get_max_mark_bytes(services_.targets));
+  index.limit_marks(compute_index_budget(services_.targets, kMaxMarkBytes));
   index.freeze_mutations();
   ZS_CO_ASSIGN(IndexCheckpoint checkpoint, co_await index.write_checkpoint());
   if (!compacts_index) co_return checkpoint;

@@ -1,5 +1,7 @@
 #include "range/committed_state.h"
 
+#include <algorithm>
+
 #include "protocol/keys.h"
 
 namespace zonestore {
@@ -20,6 +22,7 @@ void CommittedState::apply_effects(const LogRecord& record, const pb::LogRecord*
   for (const SegmentId segment_id : message->released_segments()) table_.remove_segment(segment_id);
   if (message->has_closed_bucket()) close_bucket(message->closed_bucket());
   if (message->has_bucket_policy()) put_bucket_policy(message->bucket_policy());
+  events_.apply_record(record.key, *message);
   if (message->quota_bucket_id() != 0) quota_bucket_ids_.insert(message->quota_bucket_id());
 }
 
@@ -85,6 +88,8 @@ const pb::BucketPolicy& CommittedState::get_bucket_policy(uint64_t bucket_id) co
 void CommittedState::put_bucket_policy(const pb::BucketPolicy& policy) {
   pb::BucketPolicy& stored = bucket_policies_[policy.bucket_id()];
   if (policy.settings_version() >= stored.settings_version()) stored = policy;
+  has_notification_rules_ =
+      std::ranges::any_of(bucket_policies_, [](const auto& entry) { return !entry.second.events().rules().empty(); });
 }
 
 void CommittedState::load_tables(pb::Manifest& manifest, const pb::KeyInterval& interval) {
@@ -101,6 +106,8 @@ void CommittedState::load_tables(pb::Manifest& manifest, const pb::KeyInterval& 
   for (const pb::BucketPolicy& policy : manifest.bucket_policies()) {
     if (has_keys_here(policy.bucket_id())) put_bucket_policy(policy);
   }
+  events_.load_manifest(manifest, interval);
+  writable_time_.load_message(manifest.writable_time());
   for (const uint64_t bucket_id : manifest.quota_bucket_ids()) {
     if (has_keys_here(bucket_id)) quota_bucket_ids_.insert(bucket_id);
   }
@@ -108,6 +115,8 @@ void CommittedState::load_tables(pb::Manifest& manifest, const pb::KeyInterval& 
 
 void CommittedState::save_buckets(pb::Manifest& manifest) const {
   for (const auto& [bucket_id, policy] : bucket_policies_) *manifest.add_bucket_policies() = policy;
+  events_.save_manifest(manifest);
+  if (!writable_time_.empty()) *manifest.mutable_writable_time() = writable_time_.to_message();
   manifest.mutable_quota_bucket_ids()->Add(quota_bucket_ids_.begin(), quota_bucket_ids_.end());
   for (const auto& [bucket_id, generation] : closed_generations_) {
     pb::ClosedBucket& bucket = *manifest.add_closed_buckets();

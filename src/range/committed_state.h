@@ -7,9 +7,11 @@
 #include "format/log_record.h"
 #include "index/object_index.h"
 #include "protocol/keys.h"
+#include "range/event_backlog.h"
 #include "range/quota_guard.h"
 #include "range/read_leases.h"
 #include "range/segment_table.h"
+#include "range/writable_time.h"
 
 namespace zonestore {
 
@@ -49,6 +51,10 @@ class CommittedState {
   // Not a result of records, and in no checkpoint.
   ReadLeases& get_read_leases() { return read_leases_; }
 
+  EventBacklog& get_event_backlog() { return events_; }
+  // Not a result of records, but in checkpoints.
+  WritableTime& get_writable_time() { return writable_time_; }
+
   SegmentTable& get_segment_table() { return table_; }
   const std::map<SegmentId, pb::Segment>& get_segments() const { return table_.get_segments(); }
   Result<const pb::Segment*> find_segment(SegmentId segment_id) const { return table_.find_segment(segment_id); }
@@ -62,6 +68,9 @@ class CommittedState {
   void close_bucket(const pb::ClosedBucket& bucket);
   // The result is empty if the bucket never had one.
   const pb::BucketPolicy& get_bucket_policy(uint64_t bucket_id) const;
+  const std::map<uint64_t, pb::BucketPolicy>& get_bucket_policies() const { return bucket_policies_; }
+  // In any bucket.
+  bool has_notification_rules() const { return has_notification_rules_; }
 
   // The buckets that have, or once had, a quota on keys of this range.
   const std::set<uint64_t>& get_quota_bucket_ids() const { return quota_bucket_ids_; }
@@ -84,6 +93,9 @@ class CommittedState {
   ReadLeases read_leases_;
   std::map<uint64_t, uint64_t> closed_generations_;  // By bucket id.
   std::map<uint64_t, pb::BucketPolicy> bucket_policies_;
+  bool has_notification_rules_ = false;
+  EventBacklog events_{index_};
+  WritableTime writable_time_;
   std::set<uint64_t> quota_bucket_ids_;
   QuotaGuard* quota_guard_ = nullptr;
 };

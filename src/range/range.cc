@@ -25,7 +25,9 @@ Task<> release_state(Runtime& runtime, std::shared_ptr<void> owner, CommittedSta
   if (owner.use_count() > 1) co_return;
   auto tables = state.get_index().retain_tables();
   auto segments = state.get_segment_table().take_segments();
+  auto event_queues = std::move(state.get_event_backlog().get_queues());
   owner.reset();
+  co_await EventBacklog::destroy_queues(runtime, std::move(event_queues));
   co_await destroy_in_steps(runtime, std::move(tables), /*elements_per_step=*/1);
   co_await destroy_in_steps(runtime, std::move(segments), kSegmentsPerStep);
 }
@@ -77,9 +79,13 @@ struct Range::Components {
                     std::bind_front(&Components::find_freeing_lsn, this)};
   CopyVerifier copy_verifier{services, std::bind_front(&Components::may_be_referenced, this)};
   RebuildGuard rebuild_guard{root_store, state, log};
-  RequestExecutor executor{
-      runtime,   assigned_root.interval(), admission, state, locks, log_space, checkpointer, log, rebuild_guard,
-      root_store};
+  EventPlanner event_planner{services, state};
+  RequestExecutor executor{runtime,       assigned_root.interval(),
+                           admission,     state,
+                           locks,         log_space,
+                           checkpointer,  log,
+                           rebuild_guard, root_store,
+                           event_planner};
 
   const TimePoint start_time = runtime.get_time();
   pb::RangeState phase = pb::RANGE_STATE_RECOVERING;
@@ -345,6 +351,28 @@ bool Range::was_bucket_closed(uint64_t bucket_id) const { return parts_->state.i
 bool Range::is_epoch_recorded() const { return parts_->rebuild_guard.is_epoch_recorded(); }
 void Range::request_checkpoint() { parts_->checkpointer.request_checkpoint(); }
 
+EventBacklog& Range::get_event_backlog() { return parts_->state.get_event_backlog(); }
+WritableTime& Range::get_writable_time() { return parts_->state.get_writable_time(); }
+
+void Range::set_full_backlog_ids(std::vector<uint64_t> ids) {
+  parts_->event_planner.set_full_backlog_ids(std::move(ids));
+}
+
+const pb::BucketPolicy& Range::get_bucket_policy(uint64_t bucket_id) const {
+  return parts_->state.get_bucket_policy(bucket_id);
+}
+
+const std::map<uint64_t, pb::BucketPolicy>& Range::get_bucket_policies() const {
+  return parts_->state.get_bucket_policies();
+}
+
+bool Range::has_accepted_writes(TimePoint start_time) const {
+  const Duration stall_duration = std::max(parts_->log.get_stall_duration(), parts_->log_space.get_stall_duration());
+  return parts_->phase == pb::RANGE_STATE_SERVING && parts_->executor.get_refusal_time() < start_time &&
+         stall_duration < parts_->runtime.get_time() - start_time &&
+         parts_->services.targets.can_place_segment(pb::ZONE_CLASS_LOG);
+}
+
 AgeClass Range::get_age_class(SegmentId segment_id) const {
   return parts_->state.get_segment_table().get_age_class(segment_id);
 }
@@ -402,6 +430,17 @@ Task<Result<void>> Range::commit_segments(std::vector<pb::Segment> segments) {
     writes[index].pin = parts_->allocator.pin_segment(segments[index].segment_id());
     *writes[index].record.get_or_create_message().add_put_segments() = std::move(segments[index]);
   }
+  co_return co_await parts_->log.commit_records(std::move(writes));
+}
+
+Task<Result<void>> Range::commit_delivery(pb::DeliveredEvents delivered) {
+  while (parts_->checkpointer.must_delay_mutation(/*copies_attributes=*/false))
+    co_await parts_->checkpointer.wait_for_index_backlog(parts_->runtime.get_time(), /*copies_attributes=*/false);
+  // The log counts a record toward the memtable's size only if it has a key.
+  const std::string key = delivered.keys().empty() ? "" : delivered.keys(0);
+  std::vector<LogWrite> writes(1);
+  writes.front().record.key = key;
+  *writes.front().record.get_or_create_message().mutable_delivered_events() = std::move(delivered);
   co_return co_await parts_->log.commit_records(std::move(writes));
 }
 

@@ -19,9 +19,11 @@
 namespace zonestore {
 
 class QuotaGuard;
+class EventBacklog;
 class RangeOperation;
 class SegmentAllocator;
 class TaskScope;
+class WritableTime;
 struct SegmentServices;
 
 // One range during one epoch, on its owner's thread. It must outlive the tasks that its methods return. Any of those
@@ -69,6 +71,15 @@ class Range : public std::enable_shared_from_this<Range> {
   bool is_primary(const pb::Segment& segment) const;
   // Whether a DeleteBucket has closed any generation of the bucket here.
   bool was_bucket_closed(uint64_t bucket_id) const;
+  // See CommittedState for these four.
+  const pb::BucketPolicy& get_bucket_policy(uint64_t bucket_id) const;
+  const std::map<uint64_t, pb::BucketPolicy>& get_bucket_policies() const;
+  EventBacklog& get_event_backlog();
+  WritableTime& get_writable_time();
+  // See EventPlanner.
+  void set_full_backlog_ids(std::vector<uint64_t> ids);
+  // False if a write has been refused since `start_time`, or if one would be delayed for that long.
+  bool has_accepted_writes(TimePoint start_time) const;
   // True for log and manifest segments that the root lists, or may soon list. They are neither collected nor repaired.
   bool is_in_root(SegmentId segment_id) const;
   // See SegmentTable::get_age_class().
@@ -101,6 +112,8 @@ class Range : public std::enable_shared_from_this<Range> {
   Task<Result<void>> commit_copies(pb::Segment destination, uint64_t bucket_generation, std::vector<ChunkMove> moves);
   // Replaces the replicas of each entry whose replica_version is lower.
   Task<Result<void>> commit_segments(std::vector<pb::Segment> segments);
+  // Removes events from the index. Like a deletion, it needs no admission. Requires: `delivered` fits in one record.
+  Task<Result<void>> commit_delivery(pb::DeliveredEvents delivered);
   // Removes the entries. Fails with kConflict, and no effect, if any is referenced. With or without ids,
   // success proves that no later epoch had served when it was called. It needs no free zone.
   Task<Result<void>> commit_release(std::vector<SegmentId> segment_ids);

@@ -2,6 +2,7 @@
 
 #include "range/bucket_executor.h"
 #include "range/checkpointer.h"
+#include "range/event_planner.h"
 #include "range/late_request_guard.h"
 #include "range/mutation_plan.h"
 #include "range/range_operation.h"
@@ -27,12 +28,15 @@ class RequestExecutor {
  public:
   RequestExecutor(Runtime& runtime, pb::KeyInterval interval, WriteAdmission& admission, CommittedState& state,
                   KeyLocks& locks, ReservedSpace& space, Checkpointer& checkpointer, RangeLog& log,
-                  const RebuildGuard& rebuild_guard, const RootStore& root_store);
+                  const RebuildGuard& rebuild_guard, const RootStore& root_store, EventPlanner& events);
 
   // Counts `operation` against the range's limits until it is destroyed. Errors: kOverloaded, kInvalidArgument.
   Result<void> accept_operation(RangeOperation& operation);
   // Requires: accept_operation() has succeeded.
   void start_operation(RangeOperation& operation);
+
+  // Of the last write that got no space or no turn.
+  TimePoint get_refusal_time() const { return refusal_time_; }
 
   // Unless it is null, queries use it instead of the constructor's `state`, and no mutation may be started.
   const std::shared_ptr<ReadOnlyState>& get_read_only_state() const { return read_only_state_; }
@@ -86,6 +90,7 @@ class RequestExecutor {
   RangeLog& log_;
   const RebuildGuard& rebuild_guard_;
   const RootStore& root_store_;
+  EventPlanner& events_;
   std::shared_ptr<ReadOnlyState> read_only_state_;
   BucketExecutor buckets_{runtime_, interval_, state_, checkpointer_, log_, root_store_};
   LateRequestGuard late_requests_{runtime_};
@@ -94,6 +99,7 @@ class RequestExecutor {
   Semaphore key_listing_lock_{1};
   Semaphore part_listing_lock_{1};
   TimePoint next_part_listing_time_;
+  TimePoint refusal_time_ = TimePoint::min();
   uint64_t active_request_count_ = 0;
   uint64_t active_payload_bytes_ = 0;
   IntrusiveList<RangeOperation> active_mutations_;  // Oldest first.

@@ -1,6 +1,7 @@
 #include "runtime/tls.h"
 
 #include <openssl/err.h>
+#include <openssl/pem.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
@@ -221,6 +222,21 @@ class TlsStream final : public Stream {
   const std::shared_ptr<TlsSession> session_;
 };
 
+Result<void> trust_certificates(SSL_CTX* context, std::string_view text) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> input(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())),
+                                                        BIO_free);
+  size_t certificate_count = 0;
+  while (X509* certificate = PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr)) {
+    certificate_count += X509_STORE_add_cert(SSL_CTX_get_cert_store(context), certificate);
+    X509_free(certificate);
+  }
+  const bool has_ended = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
+  const std::string error = take_openssl_error();
+  if (has_ended && certificate_count > 0) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the certificate authorities are not certificates in PEM format: {}",
+                    error);
+}
+
 Result<void> load_certificates(SSL_CTX* context, const TlsOptions& options) {
   const auto check_loaded = [](int status, std::string_view name, const std::string& path) -> Result<void> {
     if (status == 1) return {};
@@ -234,6 +250,7 @@ Result<void> load_certificates(SSL_CTX* context, const TlsOptions& options) {
                         "private_key_file", options.private_key_file));
     ZS_TRY(check_loaded(SSL_CTX_check_private_key(context), "private_key_file", options.private_key_file));
   }
+  if (!options.ca_certificates.empty()) return trust_certificates(context, options.ca_certificates);
   return check_loaded(options.ca_file.empty() ? SSL_CTX_set_default_verify_paths(context)
                                               : SSL_CTX_load_verify_file(context, options.ca_file.c_str()),
                       "ca_file", options.ca_file);

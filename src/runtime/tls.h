@@ -20,6 +20,7 @@ struct TlsOptions {
   std::string private_key_file;
   // The authorities that sign peers' certificates. If empty, the system's trust store.
   std::string ca_file;
+  std::string ca_certificates;  // The content of such a file, instead of it.
   // The name or address by which peers reach this node, which the certificate must list. Empty if it is unknown.
   std::string advertised_host;
   bool require_client_certificate = false;

@@ -53,6 +53,8 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"GetBucketLifecycle", "GET", kBucket, "lifecycle", "", 0, get_bucket_lifecycle},
     {"PutBucketLifecycle", "PUT", kBucket, "lifecycle", "", 0, put_bucket_lifecycle},
     {"DeleteBucketLifecycle", "DELETE", kBucket, "lifecycle", "", 0, delete_bucket_lifecycle},
+    {"GetBucketNotificationConfiguration", "GET", kBucket, "notification", "", 0, get_bucket_notification},
+    {"PutBucketNotificationConfiguration", "PUT", kBucket, "notification", "", 0, put_bucket_notification},
     {"GetBucketTagging", "GET", kBucket, "tagging", "", 0, get_bucket_tagging},
     {"PutBucketTagging", "PUT", kBucket, "tagging", "", 0, put_bucket_tagging},
     {"DeleteBucketTagging", "DELETE", kBucket, "tagging", "", 0, delete_bucket_tagging},

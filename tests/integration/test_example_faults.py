@@ -65,6 +65,18 @@ def test_uploader_does_not_extend_the_successor_of_its_trip(s3, shared_cluster, 
     assert read_object(s3, bucket, KEY) == b"x"
 
 
+def test_uploader_continues_if_its_trip_is_closed_after_the_head(s3, raw_client, shared_cluster, bucket, tmp_path):
+    recording = tmp_path / "recording"
+    recording.write_bytes(b"ab")
+    append_object(s3, bucket, KEY, 0, b"a")
+    headers = {"x-amz-write-offset-bytes": "1", "x-zonestore-final": "true"}
+    result = run_interrupted_uploader(
+        shared_cluster, bucket, recording, b"PUT ", lambda: raw_client.send_request("PUT", f"/{bucket}/{KEY}", headers)
+    )
+    assert result.returncode == 0, result.stderr
+    assert read_object(s3, bucket, f"{KEY}.from-1") == b"b"
+
+
 def test_uploader_continues_after_a_late_first_append(s3, shared_cluster, bucket, tmp_path):
     recording = tmp_path / "recording"
     recording.write_bytes(b"ab")

@@ -85,6 +85,28 @@ def test_uploader_refuses_recording_that_lost_its_tail(
     assert not is_trip_closed(s3, bucket)
 
 
+@pytest.mark.parametrize("algorithm", ["CRC32", "SHA1"])
+def test_uploader_continues_a_closed_trip_under_a_new_key(
+    s3, raw_client, bucket, vehicle_environment, tmp_path, algorithm
+):
+    def close_trip(key, size):
+        headers = {"x-amz-write-offset-bytes": str(size), "x-zonestore-final": "true"}
+        assert raw_client.send_request("PUT", f"/{bucket}/{key}", headers, b"").status == 200
+
+    recording = tmp_path / "recording"
+    append_object(s3, bucket, KEY, 0, b"ab", ChecksumAlgorithm=algorithm)
+    close_trip(KEY, 2)
+    recording.write_bytes(b"abcde")
+    run_command(*UPLOADER, recording, bucket, KEY, environment=vehicle_environment)
+    close_trip(f"{KEY}.from-2", 3)
+    recording.write_bytes(b"abcdef")
+    for _ in range(2):
+        run_command(*UPLOADER, recording, bucket, KEY, "--final", environment=vehicle_environment)
+    contents = {key: read_object(s3, bucket, key) for key in list_keys(s3, bucket)}
+    assert contents == {KEY: b"ab", f"{KEY}.from-2": b"cde", f"{KEY}.from-5": b"f"}
+    assert "x-zonestore-final" in raw_client.send_request("HEAD", f"/{bucket}/{KEY}.from-5").headers
+
+
 def test_uploader_retries_status_507(shared_cluster, tmp_path):
     bodies = []
 

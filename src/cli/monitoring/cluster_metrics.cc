@@ -18,6 +18,18 @@ void ClusterMetrics::update_gauges(const pb::ClusterStatus& status) {
     set_gauge("zonestore_cluster_problems", "Problems that the status lists.",
               std::ranges::count(status.problems(), code, &pb::ClusterStatus::Problem::code), {{"code", code}});
   }
+  for (auto& [labels, total] : event_backlogs_) total = {};
+  for (const pb::EventBacklog& backlog : status.event_backlogs()) {
+    // A deleted bucket and its successor have the same labels.
+    BacklogTotal& total = event_backlogs_[{{"bucket", backlog.bucket_name()}, {"webhook", backlog.webhook()}}];
+    total.event_count += backlog.event_count();
+    total.age_ms = std::max(total.age_ms, backlog.age_ms());
+  }
+  for (const auto& [labels, total] : event_backlogs_) {
+    set_gauge("zonestore_event_backlog", "Events that await their delivery.", total.event_count, labels);
+    set_gauge("zonestore_event_backlog_age_seconds", "The age of the oldest undelivered event.",
+              static_cast<double>(total.age_ms) / 1000, labels);
+  }
   set_gauge("zonestore_cluster_capacity_bytes", "Capacity of the drives.", status.capacity_bytes());
   set_gauge("zonestore_cluster_live_bytes", "Live data on the drives, replicas included.", status.live_bytes());
   set_gauge("zonestore_cluster_kept_trip_bytes", "Deleted trips that can be restored, replicas included.",

@@ -34,6 +34,10 @@ Task<Result<void>> delete_bucket_lifecycle(S3Request& request);
 // Adds x-amz-expiration if a lifecycle rule will delete `object`.
 void add_expiration_header(S3Request& request, const pb::ObjectInfo& object, HttpHeaders& headers);
 
+// notification.cc
+Task<Result<void>> put_bucket_notification(S3Request& request);
+Task<Result<void>> get_bucket_notification(S3Request& request);
+
 // tagging.cc
 Task<Result<void>> put_bucket_tagging(S3Request& request);
 Task<Result<void>> get_bucket_tagging(S3Request& request);

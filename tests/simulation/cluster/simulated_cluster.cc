@@ -25,8 +25,28 @@ struct NodeThread {
   NodeType node;
 };
 
+// Calls SimulatedCluster::on_events. A request may arrive long after its sender has crashed or been replaced.
+class SimulatedEventSender final : public EventSender {
+ public:
+  SimulatedEventSender(SimulatedCluster& cluster, Process& process) : cluster_(cluster), process_(process) {}
+
+  Task<Result<void>> send_batch(const pb::Webhook& /*webhook*/, const EventBatch& batch) override {
+    const PendingReply<void> reply(process_);
+    const Duration latency = cluster_.get_simulator().get_random().draw_duration(100us, 300ms);
+    process_.emit_output(latency, [&cluster = cluster_, batch, reply] {
+      if (std::optional<Result<void>> response = cluster.on_events(batch)) reply.deliver_result(*std::move(response));
+    });
+    co_return co_await reply.wait_for_result(2s);
+  }
+
+ private:
+  SimulatedCluster& cluster_;
+  Process& process_;
+};
+
 template <typename NodeType>
 struct Program {
+  std::optional<SimulatedEventSender> event_sender;
   std::deque<NodeThread<NodeType>> threads;
   TaskScope request_scope;
 };
@@ -118,6 +138,7 @@ void SimulatedCluster::add_gateway(const ClusterConfig& config, size_t index) {
         node.gateway_boot_id = node_config.boot_id = simulator_.get_random().draw_integer(1, UINT64_MAX);
         node_config.group = std::make_shared<ThreadGroup>(node.gateway_threads.size());
         auto program = std::make_shared<Program<GatewayNode>>();
+        node_config.maintenance.event_sender = &program->event_sender.emplace(*this, node.process);
         for (GatewayNode*& thread : node.gateway_threads) {
           node_config.thread_index = program->threads.size();
           thread = &program->threads.emplace_back(*this, node.process, node_config.thread_index, node_config).node;
@@ -129,8 +150,8 @@ void SimulatedCluster::add_gateway(const ClusterConfig& config, size_t index) {
 
 GatewayThread SimulatedCluster::draw_thread(Node& gateway) {
   GatewayNode& thread = *simulator_.get_random().draw_element(gateway.gateway_threads);
-  return {thread.get_object_service(), gateway.process, thread.get_system_records(), thread.get_kept_objects(),
-          thread.get_quotas()};
+  return {thread.get_object_service(), gateway.process,     thread.get_system_records(),
+          thread.get_kept_objects(),   thread.get_quotas(), thread.get_webhooks()};
 }
 
 std::vector<pb::RangeRoot> SimulatedCluster::read_roots() const {

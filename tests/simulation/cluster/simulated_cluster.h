@@ -4,11 +4,13 @@
 
 #include <deque>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "cluster/admin_client.h"
 #include "drive/simulated_drive.h"
+#include "events/event_sender.h"
 #include "gateway/kept_object_service.h"
 #include "gateway/object_service.h"
 #include "simulation/environment/network.h"
@@ -34,6 +36,7 @@ struct GatewayThread {
   SystemRecords& system_records;
   KeptObjectService& kept_objects;
   QuotaService& quotas;
+  WebhookRegistry& webhooks;
 };
 
 // One machine.
@@ -92,6 +95,9 @@ class SimulatedCluster {
   // Runs `call` on a thread of `gateway`, or of a random one, and cancels it after `timeout`. For the client process.
   template <typename T>
   Task<Result<T>> call_gateway(GatewayCall<T> call, Node* gateway = nullptr, Duration timeout = 15s);
+
+  // The receiver of every webhook, outside any process. Nothing means that its response is lost.
+  std::function<std::optional<Result<void>>(const EventBatch&)> on_events;
 
  private:
   Node& add_node(std::string name, Role role);

@@ -5,6 +5,7 @@
 #include "simulation/faults/fault_injector.h"
 #include "simulation/runner/coordinator_loss.h"
 #include "simulation/runner/test_harness.h"
+#include "simulation/workload/event_workload.h"
 #include "simulation/workload/kept_workload.h"
 #include "simulation/workload/quota_workload.h"
 #include "simulation/workload/workload.h"
@@ -39,7 +40,9 @@ struct RunConfig {
   bool has_two_domain_round = false;
   bool switches_coding = false;
   bool has_quotas = false;
-  Duration keep_duration{};  // Of the main bucket.
+  Duration keep_duration{};                   // Of the main bucket.
+  std::optional<pb::EventSettings> events{};  // Likewise.
+  double receiver_failure_probability = 0;
 };
 
 // The cluster has up to two more failure domains than the code has members, and enough data for several conversions.
@@ -86,6 +89,10 @@ RunConfig draw_run_config(uint64_t seed, RunFocus focus) {
     config.keep_duration = random.draw_value<Duration>({0s, 0s, 0s, 5s, kPermanentKeepDuration});
   config.has_quotas = seed % 3 == 0;
   config.cluster.gateway.range.min_allowance_bytes = QuotaWorkload::kAllowanceBytes;
+  if (config.cluster.cluster_version > kMinClusterVersion && random.draw_boolean(0.4)) {
+    config.events.emplace().set_max_backlog_count(random.draw_value<uint64_t>({0, 0, 0, 20}));
+    config.receiver_failure_probability = random.draw_value({0.0, 0.05, 0.5});
+  }
   return config;
 }
 
@@ -121,6 +128,7 @@ class RandomRun {
       begin_phase("delete everything");
       harness_.run_task(delete_everything());
     }
+    if (config_.events) harness_.run_task(event_workload_.wait_for_all_events());
     if (simulator_.is_tracing(TraceLevel::kEvents)) harness_.durability.trace_segments();
     // A wall clock that jumps makes any age possible. Ages are stored in milliseconds.
     harness_.check_history(config_.faults.has_type("wall_clock_jump") ? 0s : config_.cluster.get_lifecycle_day() - 1ms);
@@ -169,6 +177,8 @@ class RandomRun {
       });
     }
     if (config_.keep_duration > 0s) co_await kept_workload_.set_keep_duration(config_.keep_duration);
+    if (config_.events) co_await event_workload_.subscribe(*config_.events);
+    event_workload_.set_failure_probability(config_.receiver_failure_probability);
     begin_phase("fill");
     const double capacity_bytes = static_cast<double>(config_.cluster.get_usable_bytes());
     const uint64_t fill_bytes = static_cast<uint64_t>(
@@ -525,6 +535,7 @@ class RandomRun {
       co_await remove_entries([&] { return client_.list_objects({.bucket = bucket}); },
                               [&](const pb::ListEntry& entry) { return delete_object({bucket, entry.key()}); });
     }
+    if (config_.events) co_await event_workload_.wait_for_all_events();
     co_await harness_.retry_until_success("free every zone", kMaintenanceTimeout, [&]() -> Task<Problem> {
       if (!do_kept_objects_expire()) {
         for (KeptWorkload* kept : {&kept_workload_, &temporary_kept_workload_}) co_await kept->purge_all_objects();
@@ -572,6 +583,7 @@ class RandomRun {
   KeptWorkload kept_workload_{harness_, kMainBucket};
   KeptWorkload temporary_kept_workload_{harness_, kTemporaryBucket};
   QuotaWorkload quota_workload_{harness_, kept_workload_};
+  EventWorkload event_workload_{harness_, kMainBucket};
   FaultInjector injector_;
   HealthChecker health_checker_{cluster_, harness_.durability};
   RebuildCommand rebuild_{cluster_};

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "protocol/webhook.pb.h"
+#include "rpc/rpc.h"
+
+namespace zonestore {
+
+// Returns the stored webhook.
+inline constexpr RpcMethod<pb::AddWebhookRequest, pb::Webhook> kAddWebhook{440, RpcLane::kBulk};
+inline constexpr RpcMethod<pb::ListWebhooksRequest, pb::WebhookList> kListWebhooks{441, RpcLane::kBulk};
+inline constexpr RpcMethod<pb::RemoveWebhookRequest, pb::RemoveWebhookResponse> kRemoveWebhook{442, RpcLane::kBulk};
+
+}  // namespace zonestore
