@@ -150,16 +150,19 @@ def print_roofline(directory: Path) -> None:
     def sum_rates(name: str) -> int:
         return sum(int(path.read_text().split()[-2]) for path in directory.glob(f"*/roofline-{name}.log"))
 
-    rates = {
-        name: sum_rates(name) for name in ("appends-source", "reads-read-source", "both-source", "both-read-source")
-    }
-    # Closed loops cannot hold the main job's ratio, so reads are converted to appends by their separate rates.
-    read_cost = rates["appends-source"] / rates["reads-read-source"]
-    job_cost = 1 + READS_PER_APPEND * read_cost
-    concurrent_rate = rates["both-source"] + read_cost * rates["both-read-source"]
-    print(f"chunks per second: {rates}")
-    print(f"main job from the separate rates: {rates['appends-source'] / job_cost:.0f} appends/s")
-    print(f"main job from the concurrent rates: {concurrent_rate / job_cost:.0f} appends/s")
+    read_rate = sum_rates("reads-read-source")
+    print(f"reads: {read_rate} chunks/s")
+    for phase in ("direct", "relayed"):
+        append_rate = sum_rates(f"{phase}-source")
+        # Closed loops cannot hold the main job's ratio, so reads are converted to appends by their separate rates.
+        read_cost = append_rate / read_rate
+        job_cost = 1 + READS_PER_APPEND * read_cost
+        concurrent_rate = sum_rates(f"{phase}-with-reads-source")
+        concurrent_rate += round(read_cost * sum_rates(f"{phase}-with-reads-read-source"))
+        print(
+            f"{phase}: {append_rate} appends/s alone; the main job has {append_rate / job_cost:.0f} appends/s by the "
+            f"separate rates, and {concurrent_rate / job_cost:.0f} by the concurrent rates"
+        )
 
 
 def print_report(directory: Path, name: str, timeline_step_s: int | None) -> None:

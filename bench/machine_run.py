@@ -37,6 +37,7 @@ FAULT_NAMES = (
 )
 FAULT_LOAD_SHARE = 0.7  # Of the peak with owner routing.
 HEALTH_TIMEOUT_S = 120
+ROOFLINE_START_DELAY_S = 10  # Until the slowest machine listens.
 MAX_LOAD_DURATION_S = 3600
 
 
@@ -56,7 +57,7 @@ class MachineRun:
         if self.is_leader:
             print(time.strftime("%H:%M:%S"), name, flush=True)
         if name == "roofline":
-            start_at = self.barrier.wait_for_all().start_unix_s + 2
+            start_at = self.barrier.wait_for_all().start_unix_s + ROOFLINE_START_DELAY_S
             machines.run_roofline(self.layout, argparse.Namespace(start_at=start_at, seconds=self.options.roofline))
             return
         with self.run_new_cluster():
@@ -97,7 +98,8 @@ class MachineRun:
             machines.run_main_job(self.layout, argparse.Namespace(name=name, options=options), capacity_factor)
 
     def measure_peak(self, routing: str) -> None:
-        self.run_main_job(routing, [f"--routing={routing}", "--warmup=1", f"--duration={self.options.duration}"])
+        options = [f"--routing={routing}", f"--warmup={self.options.warmup}", f"--duration={self.options.duration}"]
+        self.run_main_job(routing, options)
         rate = 0
         if self.is_client:
             report = json.loads(Path(self.layout.output_directory, f"{routing}.json").read_text())
@@ -154,7 +156,7 @@ def run_machine(options: argparse.Namespace) -> None:
         time.sleep(1)  # The leader's process sends the last replies.
     finally:
         machines.erase_machine(layout, options)
-        for name in ("client", "usage", *machines.ROOFLINE_PORTS):
+        for name in ("client", "usage", *machines.ROOFLINE_SERVERS):
             machines.kill_daemon(layout, name)
 
 
@@ -198,6 +200,7 @@ def main() -> None:
     run.add_argument("--faults", nargs="+", choices=machines.FAULTS, default=FAULT_NAMES, help="of the part faults")
     run.add_argument("--peak-rate", type=float, default=0, help="in place of the result of the part owner")
     run.add_argument("--duration", type=int, default=60, help="seconds per measurement")
+    run.add_argument("--warmup", type=float, default=1, help="turnovers of the live bytes before a measurement")
     run.add_argument("--roofline", type=int, default=8, help="seconds per measurement of bare TCP")
     run.add_argument("--pause", type=int, default=30, help="seconds of load before each fault")
     run.add_argument("--repair", type=int, default=90, help="seconds of load after the last fault")

@@ -28,9 +28,35 @@ from support.process import BINARY, GENERATOR, REPOSITORY_ROOT, supports_thread_
 
 SECRET_KEYS = ("cluster_secret", "access_key_id", "secret_access_key")
 PORTS = {"gateway": (7100, 7011), "target": (7002, 7012), "controller": (7003, 7013)}
-ROOFLINE_PORTS = {"sink": 7201, "read-sink": 7202, "relay": 7203, "read-relay": 7204, "forward": 7205}
-ROOFLINE_PHASES = {"appends": ["source"], "reads": ["read-source"], "both": ["source", "read-source"]}
 FAULT_INTERVAL_S = 20
+
+
+@dataclass
+class RooflineServer:
+    role: str
+    mode: str
+    port: int
+    next_hop: str | None = None
+
+
+ROOFLINE_SERVERS = {
+    "sink": RooflineServer("target", "sink", 7201),
+    "read-sink": RooflineServer("target", "read-sink", 7202),
+    "relay": RooflineServer("gateway", "relay", 7203, "sink"),
+    "read-relay": RooflineServer("gateway", "read-relay", 7204, "read-sink"),
+    "forward": RooflineServer("gateway", "forward", 7205, "relay"),
+    "replica": RooflineServer("target", "replica", 7206, "sink"),
+    "owner": RooflineServer("gateway", "forward", 7207, "replica"),
+}
+# The first hops of each phase. `direct` has the hops of random routing and direct replication, and `relayed` those of
+# owner routing and relayed replication.
+ROOFLINE_PHASES = {
+    "reads": ["read-relay"],
+    "direct": ["forward"],
+    "direct-with-reads": ["forward", "read-relay"],
+    "relayed": ["owner"],
+    "relayed-with-reads": ["owner", "read-relay"],
+}
 
 
 @dataclass
@@ -290,32 +316,31 @@ def run_open_trips(layout: Layout, arguments: argparse.Namespace) -> None:
     run_load(layout, arguments.name, [*options, *arguments.options])
 
 
-def list_roofline_peers(layout: Layout, mode: str) -> list[str]:
+def list_roofline_peers(layout: Layout, sender_role: str, server_name: str) -> list[str]:
     """Rotates the list by this machine's index, so that all peers get equally many connections."""
-    hosts = layout.target_hosts if mode.endswith("sink") else layout.gateway_hosts
-    senders = layout.gateway_hosts if layout.host in layout.gateway_hosts else layout.client_hosts
-    offset = senders.index(layout.host) * len(hosts) // len(senders)
-    return [f"{host}:{ROOFLINE_PORTS[mode]}" for host in hosts[offset:] + hosts[:offset]]
+    server = ROOFLINE_SERVERS[server_name]
+    hosts, senders = (getattr(layout, f"{role}_hosts") for role in (server.role, sender_role))
+    offset = senders.index(layout.host) * len(hosts) // len(senders) + 1
+    return [f"{host}:{server.port}" for host in hosts[offset:] + hosts[:offset]]
 
 
 def run_roofline(layout: Layout, arguments: argparse.Namespace) -> None:
     program = str(GENERATOR.with_name("roofline"))
     os.environ.update(ROOFLINE_LISTEN_HOST=layout.listen_host, ROOFLINE_CONGESTION_CONTROL="cubic")
-    servers: dict[str, list[str]] = {"sink": [], "read-sink": []} if layout.host in layout.target_hosts else {}
-    if layout.host in layout.gateway_hosts:
-        next_hops = {"forward": "relay", "relay": "sink", "read-relay": "read-sink"}
-        servers |= {mode: list_roofline_peers(layout, next_hop) for mode, next_hop in next_hops.items()}
-    for mode, peers in servers.items():
-        start_daemon(layout, mode, [program, mode, str(ROOFLINE_PORTS[mode]), *peers])
+    servers = {name: server for name, server in ROOFLINE_SERVERS.items() if server.role in layout.list_local_roles()}
+    for name, server in servers.items():
+        peers = list_roofline_peers(layout, server.role, server.next_hop) if server.next_hop else []
+        start_daemon(layout, name, [program, server.mode, str(server.port), *peers])
     period_s = arguments.seconds + 2
-    for index, (phase, modes) in enumerate(ROOFLINE_PHASES.items()):
+    for index, (phase, first_hops) in enumerate(ROOFLINE_PHASES.items()):
         sleep_until(arguments.start_at + index * period_s)
-        for mode in modes if layout.host in layout.client_hosts else []:
-            peers = list_roofline_peers(layout, "forward" if mode == "source" else "read-relay")
-            start_daemon(layout, f"roofline-{phase}-{mode}", [program, mode, "48", "4", str(arguments.seconds), *peers])
+        for first_hop in first_hops if layout.host in layout.client_hosts else []:
+            mode = "read-source" if first_hop == "read-relay" else "source"
+            command = [program, mode, "48", "4", str(arguments.seconds)]
+            start_daemon(layout, f"roofline-{phase}-{mode}", command + list_roofline_peers(layout, "client", first_hop))
     sleep_until(arguments.start_at + len(ROOFLINE_PHASES) * period_s)
-    for mode in servers:
-        kill_daemon(layout, mode)
+    for name in servers:
+        kill_daemon(layout, name)
 
 
 def run_audit(layout: Layout, arguments: argparse.Namespace) -> None:

@@ -14,3 +14,31 @@ One machine cannot answer that: it has neither 48 separate links nor the cores f
 
 The smallest cluster that answers it is that of [the earlier run](runs-on-machines.md): 48 gateways of four cores, 320 targets of one, 48 generators of two, and three machines of four for etcd and the controllers.
 `bench/machine_run.py` is first rehearsed with processes, and then on a dozen machines, which checks what processes cannot: the relay's default, the libraries and the addresses.
+
+## The first run: the gain did not hold
+
+The build was 2cbe0b21 with profile-guided optimization, without the source changes of 0c42c9b9, which had raised write amplification, and with the coding command enabled.
+Gateways had two threads, and targets 768 zones of 2 MiB in memory. Each figure is one run. A tenth of the gateways and a few targets lost half of their CPU time to the hypervisor, and they changed from minute to minute.
+Rates are those of the period in which all 48 generators were in that phase. No history had a violation (36 million requests).
+
+| Main job at 85%, closed loop with 6,144 requests | Appends/s | Longest wait | Failovers without a fault |
+| --- | --- | --- | --- |
+| Bare TCP, with the hops of random routing and direct replication | 49,300 | | |
+| 0.3.0, random routing | 26,200 and 26,600 | 21 s | 317 |
+| 0.4.0, owner routing | 30,100, then 24,300 | 14 s | 153 |
+| The same without the detection of starved threads | 28,800, falling to 20,000 | 23 s | 27 |
+
+| Open loop, offered | 20,000 | 30,000 | 40,000 | 50,000 |
+| --- | --- | --- | --- | --- |
+| Served | 20,000 | 29,700 | 29,700 | 24,800 |
+| p99 | 0.3 s | 0.8 s | 5.1 s | 11.5 s |
+
+Healthy gateways passed about half the bytes that they did under bare TCP, so their links were not the limit. The slowest few ranges were: they answered 3,500 requests per second with 503.
+
+- **My first guess was the detection of starved threads.** It took a saturated link for a starved processor, moved all of a gateway's ranges to one other gateway, and then did the same there. That explains the failovers, but without it the rate was no higher.
+- Per 2 million writes, gateways suspected a target 28,600 times, hedged 19,000 rounds and allocations, and sent 30% of the bytes directly because a relay's link was unconfirmed. Delays in a queue were being treated as faults, and the remedy added traffic.
+- Write amplification was 4.4 to 5.9, against 2.2 with twelve targets of 1,024 zones.
+- In the rehearsal on 13 machines, an open loop of small appends collapsed into 503s and retries at 80% of the closed loop's rate. [The write queue](write-queue.md) has the cause.
+- With 9+3 the cluster held twice the data, and read all of it back after a target was destroyed. At 20,000 appends/s it answered 2.8 million attempts with 503, and writes waited up to 18 s.
+
+The run also showed three faults of the script. Bare TCP's clients started before the slowest servers listened. Its hops were only those of 0.3.0. And the generators' measurements began up to 45 s apart, so that the sum of their rates was 31,300 while the cluster served about 22,000.
