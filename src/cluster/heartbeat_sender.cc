@@ -116,6 +116,7 @@ Task<> HeartbeatSender::send_heartbeat() {
   const std::optional<pb::HeartbeatRequest> request = co_await collect_heartbeats();
   if (!request) co_return;
   const TimePoint send_time = environment_.runtime.get_time();
+  awaits_response_ = true;
   const auto response = co_await locator_.call_controller(kHeartbeat, *request, kHeartbeatTimeout);
   has_lost_heartbeat_ = !response;
   if (response) {
@@ -214,6 +215,7 @@ pb::HeartbeatRequest HeartbeatSender::make_heartbeat() {
 }
 
 void HeartbeatSender::apply_response(const pb::HeartbeatResponse& response, TimePoint send_time) {
+  awaits_response_ = false;
   round_trip_time_ = environment_.runtime.get_time() - send_time;
   interval_ = std::max<Duration>(kMinHeartbeatInterval, response.interval_ms() * 1ms);
   interval_extension_ = response.interval_extension_ms() * 1ms;

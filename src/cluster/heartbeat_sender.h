@@ -35,6 +35,8 @@ class HeartbeatSender {
   void request_report();
   // For events that many nodes observe at once. In a large cluster it delays the heartbeat and limits its rate.
   void schedule_early_heartbeat(Duration max_delay, Duration min_interval);
+  // Returns whether the last heartbeat that this thread has sent is still unanswered.
+  bool awaits_response() const { return awaits_response_; }
   // The part of the interval that is due to the cluster's size.
   Duration get_interval_extension() const { return interval_extension_; }
   // Notified after each successful response.
@@ -70,6 +72,7 @@ class HeartbeatSender {
   uint64_t known_round_ = 0;
   bool is_follower_ = false;  // Another thread has sent this one's last heartbeat.
   bool is_collecting_ = false;
+  bool awaits_response_ = false;
   bool has_lost_heartbeat_ = false;
   bool is_heartbeat_requested_ = false;
   Duration interval_;

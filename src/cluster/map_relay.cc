@@ -13,6 +13,7 @@ constexpr Duration kTimeoutPerByte = 200ns;
 // If the sender's own link is the cause of the failures, more attempts would add to its load.
 constexpr int kMaxAttemptCount = 3;
 constexpr size_t kMaxPendingCount = 256;
+constexpr size_t kWindowSize = 24;
 
 }  // namespace
 
@@ -26,6 +27,10 @@ void MapRelay::forward_update(pb::UpdateMapRequest update) {
   }
 }
 
+Task<> MapRelay::wait_for_capacity() {
+  while (pending_count_ >= kWindowSize) co_await update_ended_.wait();
+}
+
 Task<> MapRelay::send_to_subtree(pb::UpdateMapRequest update) {
   const Duration timeout = kUpdateTimeout + kTimeoutPerByte * std::ssize(update.map().entries());
   for (int attempt = 0; attempt < kMaxAttemptCount && !update.addresses().empty(); ++attempt) {
@@ -35,6 +40,7 @@ Task<> MapRelay::send_to_subtree(pb::UpdateMapRequest update) {
     ZS_PROBE("map_relay.recipient_failed");
   }
   --pending_count_;
+  update_ended_.notify_all();
 }
 
 }  // namespace zonestore

@@ -13,6 +13,8 @@ class MapRelay {
 
   // Sends `update` to the first few of its addresses, each with a share of the others. The last ones become leaves.
   void forward_update(pb::UpdateMapRequest update);
+  // Resumes when few updates await their replies. Otherwise this node's own link may be overloaded.
+  Task<> wait_for_capacity();
 
  private:
   // Tries the addresses of `update` in order, until one accepts it together with the remaining ones.
@@ -20,6 +22,7 @@ class MapRelay {
 
   RpcTransport& transport_;
   size_t pending_count_ = 0;
+  Condition update_ended_;
   TaskScope scope_;
 };
 

@@ -174,7 +174,8 @@ void Membership::handle_map_update(const pb::UpdateMapRequest& request) {
   if (request.is_applied()) return;
   if (map_.has_gap_before(request.map())) {
     ZS_PROBE("membership.map_update_missed");
-    heartbeats_.schedule_early_heartbeat(kMaxUrgentHeartbeatDelay, extension);
+    // An overloaded controller causes gaps at every node, and further heartbeats would add to its load.
+    if (!heartbeats_.awaits_response()) heartbeats_.schedule_early_heartbeat(kMaxUrgentHeartbeatDelay, extension);
   }
   update_map(request.map());
   pb::UpdateMapRequest applied;

@@ -24,6 +24,7 @@ Task<> MapBroadcaster::broadcast_changes(pb::NodeRole role) {
   pb::MapVersion version;
   while (true) {
     while (!state_.map.has_urgent_change(version, role)) co_await state_.map.get_change_condition(role).wait();
+    co_await relay_.wait_for_capacity();
     relay_.forward_update(make_update(std::exchange(version, state_.map.get_version()), role));
     co_await state_.environment.runtime.sleep_for(kMinUpdateInterval + state_.get_interval_extension(role) /
                                                                            kMaxUpdatesPerIntervalExtension);

@@ -28,6 +28,7 @@ class ControlPlaneTest : public testing::Test, public TestHarness {
   ControlPlaneTest() : TestHarness(get_scenario_seed(), make_config(), get_scenario_trace_level()) {
     limit_controllers(kControllerPacketRate);
     wait_until_healthy(40s);
+    EXPECT_LT(simulator.get_time() / 1ms, 20'000) << "the nodes' simultaneous start has overloaded the controller";
     RecordProperty("startup_ms", static_cast<int>(simulator.get_time() / 1ms));
     run_task(create_bucket(kMainBucket));
     simulator.run_for(5s);
