@@ -80,6 +80,10 @@ It then needed the other replicas, and sealed them. The old owner met those seal
 Half of that schedule's seeds now let the recovery finish, and then restore the witness's disk from just before the seal. 23 of the first 400 seeds detect the bug, the first being seed 2, and 2,000 pass without it.
 An image from before the owner's suspension did not work, because its write count exposed it as stale.
 
+## Rerun at 3ee9bba28
+
+All 39 bugs were detected, 37 of them within 206 seeds. `unlogged_marks` first failed at seed 775. `timeout_excuses_two_replicas` was not detected by 500 random seeds, so it now uses `--takeovers`, where seed 15 detects it.
+
 ## The takeover schedules
 
 Fencing bugs need several faults on specific nodes at specific steps, which random faults rarely produce. With
