@@ -311,3 +311,5 @@ a timeout instead of the expected reason. The test then requires that reason in 
 | --- | --- |
 | 10 | The first owner is declared down after 3 s. Its range is reassigned four more times, every 0.8 s, because the requests to open it wait behind that backlog. The test counts 10 failovers instead of 4 |
 | 20 | About 1,400 registrations time out, the last node is up after 40 s, and the health is not `ok` in time |
+
+It is not fixed. At f6eeb5229, five of the same 12 seeds count too many failovers, and all 12 become healthy.
