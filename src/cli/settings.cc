@@ -11,6 +11,7 @@
 
 #include "base/log.h"
 #include "http/client.h"
+#include "runtime/socket_address.h"
 #include "s3/auth/credentials.h"
 #include "s3/text.h"
 
@@ -96,12 +97,8 @@ auto assign_networks(TrustedProxies& field) {
 auto assign_address(std::string& field) {
   return [&field](const Values& values) -> Result<void> {
     field = values.back();
-    const size_t colon = field.rfind(':');
-
-    if (colon == 0 || colon == std::string::npos || field.find_first_of("/ ") != std::string::npos ||
-        !parse_integer<uint16_t>(field.substr(colon + 1))) {
+    if (field.find_first_of("/ ") != std::string::npos || !parse_host_port(field))
       return make_error(ErrorCode::kInvalidArgument, "expected HOST:PORT");
-    }
     return {};
   };
 }

@@ -6,6 +6,7 @@
 #include "cluster/coordinator_keys.h"
 #include "cluster/failure_domain.h"
 #include "protocol/keys.h"
+#include "runtime/socket_address.h"
 
 namespace zonestore {
 namespace {
@@ -41,7 +42,9 @@ std::string get_thread_endpoint(const pb::NodeRecord& record, uint32_t thread_in
   const std::string& endpoint = record.endpoint();
   // A controller of 0.3.0 keeps the port of an earlier boot.
   if (record.first_thread_port() == 0 || record.software_boot_id() != record.boot_id()) return endpoint;
-  return fmt::format("{}:{}", endpoint.substr(0, endpoint.rfind(':')), record.first_thread_port() + thread_index);
+  const Result<HostPort> address = parse_host_port(endpoint);
+  return address ? format_host_port({address->host, static_cast<uint16_t>(record.first_thread_port() + thread_index)})
+                 : endpoint;
 }
 
 pb::MapEntry make_route(const ClusterState& state, const pb::RangeRoot& root) {

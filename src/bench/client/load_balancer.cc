@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "bench/recorder.h"
+#include "runtime/socket_address.h"
 
 namespace zonestore::bench {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 constexpr Duration kHealthCheckInterval = 100ms;
 constexpr Duration kHealthCheckTimeout = 2s;
 
-std::string_view get_host(std::string_view address) { return address.substr(0, address.rfind(':')); }
+std::string get_host(std::string_view address) { return parse_host_port(address).value_or(HostPort()).host; }
 
 }  // namespace
 
