@@ -2,13 +2,13 @@
 #include "cli/cluster_connection.h"
 #include "cli/monitoring/cluster_metrics.h"
 #include "cli/monitoring/etcd_certificate_monitor.h"
-#include "cli/monitoring/key_monitor.h"
 #include "cli/monitoring/status_page.h"
 #include "cli/node_commands.h"
 #include "cli/node_process.h"
 #include "cluster/cluster_record.h"
 #include "cluster/coordinator_keys.h"
 #include "controller/control_plane/control_plane_monitor.h"
+#include "controller/control_plane/key_monitor.h"
 #include "controller/controller_node.h"
 
 namespace zonestore {

@@ -10,6 +10,7 @@
 #include "controller/cluster_summary.h"
 #include "controller/event_backlogs.h"
 #include "controller/recovery_problems.h"
+#include "controller/status_problem.h"
 #include "controller/target_map.h"
 #include "controller/zone_size_problems.h"
 #include "protocol/coding_policy.h"
@@ -111,11 +112,8 @@ class StatusBuilder {
  private:
   void add_problem(Health health, const std::string& code, std::string description, std::string remedy) {
     health_ = std::max(health_, health);
-    if (++problem_counts_[code] > kMaxProblemsPerCode) return;
-    pb::ClusterStatus::Problem& problem = *status_.add_problems();
-    problem.set_code(code);
-    problem.set_description(std::move(description));
-    problem.set_remedy(std::move(remedy));
+    if (++problem_counts_[code] <= kMaxProblemsPerCode)
+      *status_.add_problems() = make_problem(code, std::move(description), std::move(remedy));
   }
 
   void add_problems(Health health, const std::vector<pb::ClusterStatus::Problem>& problems) {

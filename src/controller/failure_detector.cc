@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "controller/cluster_summary.h"
+#include "controller/status_problem.h"
 #include "controller/target_map.h"
 #include "protocol/controller_methods.h"
 
@@ -45,12 +46,12 @@ void add_link_problem(pb::ClusterStatus& status, const char* code, std::string_v
                       const std::set<std::string>& names) {
   if (names.empty()) return;
   const auto end = std::next(names.begin(), static_cast<int>(std::min(names.size(), kMaxNamedCount)));
-  pb::ClusterStatus::Problem& problem = *status.add_problems();
-  problem.set_code(code);
-  problem.set_description(fmt::format("{}: {}{}", description, fmt::join(names.begin(), end, ", "),
-                                      end == names.end() ? "" : fmt::format(" ({} in all)", names.size())));
-  problem.set_remedy("Repair the network between them, in both directions. Check its MTU and its packet loss too.");
-  if (status.health() == "ok") status.set_health("degraded");
+  add_degrading_problem(
+      status,
+      make_problem(code,
+                   fmt::format("{}: {}{}", description, fmt::join(names.begin(), end, ", "),
+                               end == names.end() ? "" : fmt::format(" ({} in all)", names.size())),
+                   "Repair the network between them, in both directions. Check its MTU and its packet loss too."));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "controller/load_model.h"
+#include "controller/status_problem.h"
 #include "controller/target_map.h"
 #include "format/record_limits.h"
 
@@ -66,14 +67,13 @@ std::vector<pb::ClusterStatus::Problem> describe_awaited_targets(const ClusterSt
   std::vector<pb::ClusterStatus::Problem> problems;
   for (const auto* entry : entries) {
     const auto& [name, drive_id] = entry->first;
-    pb::ClusterStatus::Problem& problem = problems.emplace_back();
-    problem.set_code("target_awaited");
-    problem.set_description(
+    problems.push_back(make_problem(
+        "target_awaited",
         fmt::format("{} ranges wait for {}target {}, which may hold acknowledged writes that the other replicas lack",
-                    entry->second.size(), drive_id == 0 ? "" : fmt::format("drive_id={:016x} of ", drive_id), name));
-    problem.set_remedy(fmt::format(
-        "Start it with its original drives. If its data will not return, run `zonestore declare-lost {}{}`.", name,
-        drive_id == 0 ? "" : fmt::format(" --drive {:016x}", drive_id)));
+                    entry->second.size(), drive_id == 0 ? "" : fmt::format("drive_id={:016x} of ", drive_id), name),
+        fmt::format(
+            "Start it with its original drives. If its data will not return, run `zonestore declare-lost {}{}`.", name,
+            drive_id == 0 ? "" : fmt::format(" --drive {:016x}", drive_id))));
   }
   return problems;
 }
@@ -84,17 +84,16 @@ std::vector<pb::ClusterStatus::Problem> describe_discarded_writes(const ClusterS
     for (const pb::ExcusedReplica& excused : range.report.discarded_writes()) {
       const NodeEntry* node = find_value(state.nodes, excused.replica().target_id());
       if (node == nullptr) continue;
-      pb::ClusterStatus::Problem& problem = problems.emplace_back();
-      problem.set_code("writes_discarded");
-      problem.set_description(fmt::format(
-          "range_id={:016x} was recovered without at least {} committed records, which replica_id={:016x} on "
-          "drive_id={:016x} of target {} holds",
-          range_id, excused.committed_lsn() - excused.last_lsn(), excused.replica().replica_id(),
-          excused.replica().drive_id(), node->record.name()));
-      problem.set_remedy(
+      problems.push_back(make_problem(
+          "writes_discarded",
+          fmt::format(
+              "range_id={:016x} was recovered without at least {} committed records, which replica_id={:016x} on "
+              "drive_id={:016x} of target {} holds",
+              range_id, excused.committed_lsn() - excused.last_lsn(), excused.replica().replica_id(),
+              excused.replica().drive_id(), node->record.name()),
           fmt::format("Have clients repeat their last writes, or copy the drive. Its zone is kept until you run "
                       "`zonestore drain {}`; undrain it once this problem is gone, because writes may need it.",
-                      node->record.name()));
+                      node->record.name())));
     }
   }
   return problems;
@@ -116,15 +115,13 @@ std::vector<pb::ClusterStatus::Problem> describe_index_memory(const ClusterState
   double available_bytes = 0;
   for (const auto& [node_id, byte_count] : gateway_bytes) available_bytes += byte_count;
   if (index_bytes <= available_bytes) return {};
-  pb::ClusterStatus::Problem problem;
-  problem.set_code("index_memory_missing");
-  problem.set_description(fmt::format("the indexes need {:.0f} MiB, and the gateways that are up can take {:.0f} MiB{}",
-                                      index_bytes / kBytesPerMebibyte, available_bytes / kBytesPerMebibyte,
-                                      can_fail_over ? " after the loss of one" : ""));
-  problem.set_remedy(
+  return {make_problem(
+      "index_memory_missing",
+      fmt::format("the indexes need {:.0f} MiB, and the gateways that are up can take {:.0f} MiB{}",
+                  index_bytes / kBytesPerMebibyte, available_bytes / kBytesPerMebibyte,
+                  can_fail_over ? " after the loss of one" : ""),
       "Start or add gateways, or raise index_memory_limit. Ranges that do not fit wait for absent gateways, unless you "
-      "remove those.");
-  return {problem};
+      "remove those.")};
 }
 
 }  // namespace zonestore

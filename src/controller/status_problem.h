@@ -14,4 +14,9 @@ inline pb::ClusterStatus::Problem make_problem(std::string code, std::string des
   return problem;
 }
 
+inline void add_degrading_problem(pb::ClusterStatus& status, pb::ClusterStatus::Problem problem) {
+  *status.add_problems() = std::move(problem);
+  if (status.health() == "ok") status.set_health("degraded");
+}
+
 }  // namespace zonestore

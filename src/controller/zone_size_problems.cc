@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "controller/status_problem.h"
 #include "controller/target_map.h"
 
 namespace zonestore {
@@ -13,13 +14,13 @@ std::vector<pb::ClusterStatus::Problem> describe_zone_sizes(const ClusterState& 
     if (zones.zone_count == 0 || zones.zone_capacity_bytes == summary.min_zone_capacity ||
         get_target_state(state, node_id) != pb::TARGET_STATE_UP)
       continue;
-    pb::ClusterStatus::Problem& problem = problems.emplace_back();
-    problem.set_code("zone_sizes_differ");
-    problem.set_description(fmt::format(
-        "target {} has zone_size={} and segments are sized for zone_size={}, so {}", node.record.name(),
-        zones.zone_capacity_bytes, summary.min_zone_capacity,
-        zones.zone_capacity_bytes < summary.min_zone_capacity ? "it receives no data" : "its zones are partly unused"));
-    problem.set_remedy("Give all targets the same zone_size: drain one at a time, and replace its drives.");
+    problems.push_back(
+        make_problem("zone_sizes_differ",
+                     fmt::format("target {} has zone_size={} and segments are sized for zone_size={}, so {}",
+                                 node.record.name(), zones.zone_capacity_bytes, summary.min_zone_capacity,
+                                 zones.zone_capacity_bytes < summary.min_zone_capacity ? "it receives no data"
+                                                                                       : "its zones are partly unused"),
+                     "Give all targets the same zone_size: drain one at a time, and replace its drives."));
   }
   return problems;
 }

@@ -31,8 +31,11 @@ ControlPlaneMonitor::ControlPlaneMonitor(EventLoop& loop, NodeEnvironment enviro
 void ControlPlaneMonitor::add_problems(pb::ClusterStatus& status) const {
   for (const auto& [subject, finding] : findings_) {
     if (finding.last_check_time < finding.first_check_time + kMinProblemDuration) continue;
-    *status.add_problems() = finding.problem;
-    if (status.health() == "ok" && finding.problem.code() != kEtcdOutdatedCode) status.set_health("degraded");
+    if (finding.problem.code() == kEtcdOutdatedCode) {
+      *status.add_problems() = finding.problem;
+    } else {
+      add_degrading_problem(status, finding.problem);
+    }
   }
   for (Problem& problem : *status.mutable_problems()) {
     if (problem.code() == "etcd_unavailable" && problem.description().contains(kQuotaError)) {

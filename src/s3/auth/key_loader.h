@@ -4,16 +4,12 @@
 #include <string>
 
 #include "gateway/system_records.h"
-#include "rpc/rpc.h"
+#include "protocol/key_check_methods.h"
 #include "runtime/task_scope.h"
 #include "s3/auth/key_cache.h"
 #include "s3/auth/key_registry.h"
 
 namespace zonestore {
-
-// Returns KeyLoader::get_stale_reason() and the id of the configured key. A gateway's first thread answers it.
-inline constexpr RpcMethod<pb::CheckKeysRequest, pb::CheckKeysResponse> kCheckKeys{402, RpcLane::kBulk};
-inline constexpr Duration kKeyCheckTimeout = 2s;
 
 // Keeps a KeyCache up to date. While the coordinator is unreachable, the cache keeps its contents.
 //

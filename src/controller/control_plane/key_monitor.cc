@@ -1,7 +1,8 @@
-#include "cli/monitoring/key_monitor.h"
+#include "controller/control_plane/key_monitor.h"
 
 #include "cluster/coordinator_keys.h"
-#include "s3/auth/key_loader.h"
+#include "controller/status_problem.h"
+#include "protocol/key_check_methods.h"
 
 namespace zonestore {
 namespace {
@@ -18,12 +19,12 @@ KeyMonitor::KeyMonitor(NodeEnvironment environment) : environment_(environment) 
 void KeyMonitor::add_problems(pb::ClusterStatus& status) const {
   for (const auto& [name, gateway] : gateways_) {
     if (gateway.stale_check_count < kMinStaleCheckCount) continue;
-    pb::ClusterStatus::Problem& problem = *status.add_problems();
-    problem.set_code("keys_outdated");
-    problem.set_description(
-        fmt::format("gateway {} lacks the current access keys and revocations: {}", name, gateway.stale_reason));
-    problem.set_remedy("Repair its connection to etcd, and any other problem. It may accept revoked credentials.");
-    if (status.health() == "ok") status.set_health("degraded");
+    add_degrading_problem(
+        status,
+        make_problem(
+            "keys_outdated",
+            fmt::format("gateway {} lacks the current access keys and revocations: {}", name, gateway.stale_reason),
+            "Repair its connection to etcd, and any other problem. It may accept revoked credentials."));
   }
 }
 
