@@ -16,6 +16,20 @@ constexpr size_t kMaxForgottenUploadCount = 64;
 
 }  // namespace
 
+Result<void> check_bucket_is_open(const CommittedState& state, const RangeCall& call) {
+  if (!state.is_bucket_closed(get_bucket_id(call.get_key()), call.get_bucket_generation())) return {};
+  return make_error(ErrorCode::kBucketClosed, "generation={} of the bucket is closed", call.get_bucket_generation());
+}
+
+Task<> BucketExecutor::execute_operation(RangeOperation& operation) {
+  Result<void> status = operation.store_response(co_await execute_request(*operation.get_call().request));
+  if (status) {
+    operation.finish({});
+  } else {
+    co_await operation.confirm_answer(log_, std::move(status));
+  }
+}
+
 Task<Result<pb::RangeResponse>> BucketExecutor::execute_request(const pb::RangeRequest& request) {
   if (request.has_close_bucket()) return close_bucket(request);
   return request.has_forget_bucket() ? forget_bucket(request) : fence_expirations(request);

@@ -4,9 +4,13 @@
 
 #include "protocol/range_call.h"
 #include "range/checkpointer.h"
+#include "range/range_operation.h"
 #include "segment/root_store.h"
 
 namespace zonestore {
+
+// Errors: kBucketClosed.
+Result<void> check_bucket_is_open(const CommittedState& state, const RangeCall& call);
 
 // Executes the requests that concern all of a bucket's keys in one range: its deletion, and changes of its settings.
 class BucketExecutor {
@@ -23,12 +27,14 @@ class BucketExecutor {
   static bool is_bucket_request(const pb::RangeRequest& request) {
     return request.has_close_bucket() || request.has_forget_bucket() || request.has_fence_expirations();
   }
-  // Requires: is_bucket_request(). A success has confirmed the ownership; an error has not.
-  Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request);
+  // Requires: is_bucket_request().
+  Task<> execute_operation(RangeOperation& operation);
   // Errors: kConflict if `call` is an expiration under rules that have been replaced.
   Result<void> check_expiration_fence(const RangeCall& call) const;
 
  private:
+  // A success has confirmed the ownership; an error has not.
+  Task<Result<pb::RangeResponse>> execute_request(const pb::RangeRequest& request);
   Task<Result<pb::RangeResponse>> close_bucket(const pb::RangeRequest& request);
   Task<Result<pb::RangeResponse>> forget_bucket(const pb::RangeRequest& request);
   Task<Result<pb::RangeResponse>> fence_expirations(const pb::RangeRequest& request);

@@ -97,7 +97,7 @@ struct Range::Components {
   TaskScope release_scope{};
 
   Task<> serve_reads(std::span<const RecoveredRecord> tail) {
-    if (range.is_read_only() && executor.get_read_only_state()->matches_tail(tail)) co_return;
+    if (range.is_read_only() && executor.get_queries().get_read_only_state()->matches_tail(tail)) co_return;
     auto read_only = std::make_shared<ReadOnlyState>(services, allocator, assigned_root.interval(), config.index);
     if (!co_await read_only->load_state(root_store.get_root(), tail)) co_return;
     ZS_PROBE("read_only.state_loaded");
@@ -107,13 +107,13 @@ struct Range::Components {
   }
 
   void replace_read_only_state(std::shared_ptr<ReadOnlyState> read_only) {
-    if (const auto previous = executor.exchange_read_only_state(std::move(read_only)))
+    if (const auto previous = executor.get_queries().exchange_read_only_state(std::move(read_only)))
       release_scope.spawn(release_state(runtime, previous, previous->get_state()));
   }
 
   // During a recovery, `state` has no usage counts, and so refers to every segment.
   Task<bool> may_be_referenced(SegmentId segment_id) const {
-    const std::shared_ptr<ReadOnlyState> read_only = executor.get_read_only_state();
+    const std::shared_ptr<ReadOnlyState> read_only = executor.get_queries().get_read_only_state();
     if (!read_only) co_return state.is_referenced(segment_id);
     std::ignore = co_await read_only->get_state().get_index().load_all_blocks();
     co_return read_only->get_state().is_referenced(segment_id);
@@ -298,7 +298,7 @@ Task<Result<pb::RangeResponse>> Range::execute_request(const pb::RangeRequest& r
 
 pb::RangeState Range::get_state() const { return parts_->phase; }
 bool Range::is_read_only() const {
-  return parts_->phase == pb::RANGE_STATE_RECOVERING && parts_->executor.get_read_only_state() != nullptr;
+  return parts_->phase == pb::RANGE_STATE_RECOVERING && parts_->executor.get_queries().get_read_only_state() != nullptr;
 }
 const pb::RangeRoot& Range::get_root() const { return parts_->root_store.get_root(); }
 ClusterVersion Range::get_cluster_version() const { return parts_->root_store.get_cluster_version(); }

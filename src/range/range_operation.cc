@@ -3,6 +3,16 @@
 #include "range/request_executor.h"
 
 namespace zonestore {
+namespace {
+
+// These errors say nothing about the range's objects.
+bool is_retryable(ErrorCode code) {
+  return code == ErrorCode::kNotOwner || code == ErrorCode::kUnavailable || code == ErrorCode::kOverloaded ||
+         code == ErrorCode::kUnknownOutcome || code == ErrorCode::kBucketClosed || code == ErrorCode::kFenced ||
+         code == ErrorCode::kRecentlyChanged || code == ErrorCode::kPossiblyLate;
+}
+
+}  // namespace
 
 RangeOperation::~RangeOperation() {
   if (executor_ == nullptr) return;
@@ -15,6 +25,20 @@ void RangeOperation::finish(Result<void> status) {
   release_lock_and_admission();
   status_ = std::move(status);
   schedule_waiter(waiter_);
+}
+
+Task<> RangeOperation::confirm_answer(RangeLog& log, Result<void> status) {
+  release_lock_and_admission();
+  if (status || !is_retryable(status.error().code)) {
+    if (Result<void> confirmed = co_await log.confirm_ownership(); !confirmed) status = std::move(confirmed);
+  }
+  finish(std::move(status));
+}
+
+Result<void> RangeOperation::store_response(Result<pb::RangeResponse> answer) const {
+  if (!answer) return std::unexpected(std::move(answer).error());
+  call_.response->Swap(&*answer);
+  return {};
 }
 
 void RangeOperation::release_lock_and_admission() {

@@ -10,6 +10,7 @@
 
 namespace zonestore {
 
+class RangeLog;
 class RequestExecutor;
 
 // The state of one request at the owner of its key, in memory of the caller, which awaits it or sets a callback.
@@ -22,11 +23,16 @@ class RangeOperation : public ListHook {
   ~RangeOperation();
 
   const RangeCall& get_call() const { return call_; }
+  TimePoint get_start_time() const { return start_time_; }
   // `callback` runs from the ready queue when the operation has ended. It may destroy the operation.
   void set_callback(Callback callback) { on_end_ = callback; }
   // Runs a step that has to wait.
   void start_task(Task<> task) { scope_.start_task(std::move(task)); }
   void finish(Result<void> status);
+  // The same after the read barrier of `log`, unless `status` is an error that says nothing about the range's objects.
+  Task<> confirm_answer(RangeLog& log, Result<void> status);
+  // Moves a successful `answer` into the call's response.
+  Result<void> store_response(Result<pb::RangeResponse> answer) const;
 
   // Both require that the operation has ended.
   Result<void>& get_status() { return status_; }

@@ -5,16 +5,17 @@
 #include "range/event_planner.h"
 #include "range/late_request_guard.h"
 #include "range/mutation_plan.h"
+#include "range/query_executor.h"
 #include "range/range_operation.h"
-#include "range/read_only_state.h"
 #include "range/rebuild_guard.h"
 #include "range/write_admission.h"
 #include "segment/root_store.h"
 
 namespace zonestore {
 
-// Executes the requests of a serving range. Every answer either follows the commit of the request's own record or has
-// passed the read barrier, so an owner that has been replaced gives none.
+// Executes the mutations of a serving range's objects, and passes its other requests to QueryExecutor and
+// BucketExecutor. Every answer either follows the commit of the request's own record or has passed the read barrier, so
+// an owner that has been replaced gives none.
 //
 // An append reaches it through ObjectWriter, which reads the body, RangeClient, which finds the owner, and the owner's
 // RangeHost. Like every mutation, it then takes these steps:
@@ -38,12 +39,8 @@ class RequestExecutor {
   // Of the last write that got no space or no turn.
   TimePoint get_refusal_time() const { return refusal_time_; }
 
-  // Unless it is null, queries use it instead of the constructor's `state`, and no mutation may be started.
-  const std::shared_ptr<ReadOnlyState>& get_read_only_state() const { return read_only_state_; }
-  // Returns the previous one.
-  std::shared_ptr<ReadOnlyState> exchange_read_only_state(std::shared_ptr<ReadOnlyState> state) {
-    return std::exchange(read_only_state_, std::move(state));
-  }
+  QueryExecutor& get_queries() { return queries_; }
+  const QueryExecutor& get_queries() const { return queries_; }
 
  private:
   // A stall can last as long as an outage, and a caller on this thread has no timeout.
@@ -69,16 +66,6 @@ class RequestExecutor {
   uint64_t estimate_added_bytes(const pb::RangeRequest& request);
   KeepPolicy get_keep_policy(const RangeCall& call) const;
   LateRequestGuard::Request describe_request(const RangeOperation& operation) const;
-  // Passes the read barrier, unless `status` is an error that says nothing about the range's objects.
-  Task<> confirm_answer(RangeOperation& operation, Result<void> status);
-  void start_query(RangeOperation& operation);
-  // Precedes execute_query() for a listing of parts, which visits all parts of its upload without yielding.
-  Task<> pace_part_listing(RangeOperation& operation);
-  // Precedes execute_query() for a LIST, so that a burst of them does not share one iteration of the event loop.
-  Task<> pace_key_listing(RangeOperation& operation);
-  // Like a step of a mutation.
-  void execute_query(RangeOperation& operation, Result<void> wait_status);
-  Task<> execute_bucket_request(RangeOperation& operation);
 
   Runtime& runtime_;
   const pb::KeyInterval interval_;
@@ -91,14 +78,11 @@ class RequestExecutor {
   const RebuildGuard& rebuild_guard_;
   const RootStore& root_store_;
   EventPlanner& events_;
-  std::shared_ptr<ReadOnlyState> read_only_state_;
+  QueryExecutor queries_{runtime_, interval_, state_, log_, root_store_};
   BucketExecutor buckets_{runtime_, interval_, state_, checkpointer_, log_, root_store_};
   LateRequestGuard late_requests_{runtime_};
   // By a hash of the key: no mutation has joined its queue later, here or at an earlier owner.
   std::vector<TimePoint> queue_times_;
-  Semaphore key_listing_lock_{1};
-  Semaphore part_listing_lock_{1};
-  TimePoint next_part_listing_time_;
   TimePoint refusal_time_ = TimePoint::min();
   uint64_t active_request_count_ = 0;
   uint64_t active_payload_bytes_ = 0;
