@@ -18,6 +18,7 @@ constexpr Duration kSenderLead = 10ms;
 constexpr Duration kMaxSenderRoundTrip = 5ms;
 constexpr Duration kThreadStartDelay = 10ms;
 constexpr Duration kMinReportInterval = 150ms;
+static_assert(kMaxSenderRoundTrip < kSenderLead && kSenderLead < kCollectionTimeout);
 
 }  // namespace
 

@@ -26,6 +26,8 @@ constexpr size_t kRequiredFailureCount = 3;
 constexpr size_t kMaxSuspectCount = 32;
 constexpr size_t kFullRateLinkCount = 8;
 constexpr size_t kProbeBytes = 10'000;  // Exceeds a jumbo frame, and fits in TCP's initial window.
+static_assert(kMaxExcessRoundTrip < kPeerTiming.timeout && kMaxTimerLateness < kMaxExcessRoundTrip);
+static_assert(kCoordinatorTiming.timeout > kPeerTiming.timeout && kCoordinatorTiming.timeout < kLinkLifetime);
 
 ProbeTiming get_timing(const std::string& address) {
   return address == kCoordinatorAddress ? kCoordinatorTiming : kPeerTiming;

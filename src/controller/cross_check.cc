@@ -24,6 +24,9 @@ constexpr Duration kMinTestDuration = 1200ms;
 constexpr Duration kLossMemory = 3s;
 constexpr Duration kTurnDuration = 3s;
 constexpr Duration kTurnMemory = 10s;
+// A suspect has confirmed results before its turn ends.
+static_assert(kPollInterval < kConfirmationTime && kConfirmationTime < kMinTestDuration &&
+              kMinTestDuration + kConfirmationTime < kTurnDuration);
 
 }  // namespace
 

@@ -33,6 +33,8 @@ constexpr uint32_t kMaxAbortDoublings = 5;
 constexpr Duration kAbortBackoff = 50ms;
 constexpr Duration kMinAvoidanceDuration = 30s;
 constexpr Duration kMaxAvoidanceDuration = 16min;
+// A lost request to open a range is repeated before the range counts as missing.
+static_assert(kOpenTimeout + kAbortBackoff < kConfirmationTimeout);
 
 // The threads of a restarted gateway register in turn. If its ranges failed over at the first, the others would stay
 // empty.

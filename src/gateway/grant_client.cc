@@ -7,6 +7,7 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kPollTimeout = 2s;
+static_assert(2 * kMaxGrantPollWait < kPollTimeout);
 
 }  // namespace
 

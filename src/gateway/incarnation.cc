@@ -8,6 +8,7 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kCheckInterval = 100ms;
+static_assert(2 * kCheckInterval < kMaxInterruption);  // An idle thread does not look stalled.
 
 }  // namespace
 

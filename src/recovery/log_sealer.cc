@@ -11,9 +11,7 @@ namespace {
 
 constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kRetryInterval = 200ms;
-// For summaries that recovery does not need, but that may spare it a rewrite.
 constexpr Duration kMinOptionalWait = 100ms;
-constexpr Duration kMaxOptionalWait = 3s;
 
 Task<> wait_for_topology_change(ClusterView& view, uint64_t topology_version) {
   while (view.get_topology_version() == topology_version) co_await view.get_change_condition().wait();
@@ -25,7 +23,7 @@ Task<std::vector<SealedSegment>> LogSealer::seal_segments(pb::RangeRoot root) {
   Runtime& runtime = services_.runtime;
   const TimePoint now = runtime.get_time();
   const TimePoint first_attempt_time = first_attempt_time_.emplace(first_attempt_time_.value_or(now));
-  optional_deadline_ = now + std::clamp<Duration>(now - first_attempt_time, kMinOptionalWait, kMaxOptionalWait);
+  optional_deadline_ = now + std::clamp<Duration>(now - first_attempt_time, kMinOptionalWait, kMaxOptionalSummaryWait);
 
   for (const pb::LogSegment& listing : root.log_segments()) segments_.push_back({.listing = listing});
   TaskScope scope;

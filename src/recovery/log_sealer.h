@@ -9,6 +9,9 @@
 
 namespace zonestore {
 
+// For summaries that recovery does not need, but that may spare it a rewrite.
+inline constexpr Duration kMaxOptionalSummaryWait = 3s;
+
 // Fences the earlier owners of a range and collects the summaries of its log, for one recovery.
 class LogSealer {
  public:
