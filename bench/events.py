@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times the delivery of events on a new local cluster, and checks that every PUT has exactly one distinct event."""
+"""Times the delivery of events on a new local cluster, and checks that every object has its event."""
 
 import argparse
 import datetime
@@ -65,12 +65,16 @@ def put_objects(cluster: Cluster, rate: int, duration_s: float) -> JsonObject:
     }
 
 
-def wait_for_keys(receiver: TimingReceiver, key_count: int) -> None:
-    wait_until(lambda: len(receiver.keys) >= key_count, f"{key_count} events arrive", timeout_s=600)
-    assert len(receiver.keys) == key_count
+def wait_for_keys(cluster: Cluster, receiver: TimingReceiver) -> None:
+    def has_every_key() -> bool:
+        status = cluster.get_status()
+        object_count = sum(row["object_count"] for row in status["ranges"])
+        return not status["event_backlogs"] and len(receiver.keys) == object_count
+
+    wait_until(has_every_key, "every object's event arrives", timeout_s=120)
 
 
-def drain_backlog(cluster: Cluster, receiver: TimingReceiver, event_count: int) -> JsonObject:
+def drain_backlog(cluster: Cluster, receiver: TimingReceiver) -> JsonObject:
     """Restarts the gateways first, so that the events come from the drives."""
     names = [node["name"] for node in cluster.list_nodes("gateway")]
     for name in names:
@@ -79,11 +83,11 @@ def drain_backlog(cluster: Cluster, receiver: TimingReceiver, event_count: int) 
     start_time = time.monotonic()
     for name in names:
         cluster.start_node(name)
-    wait_for_keys(receiver, event_count)
+    wait_for_keys(cluster, receiver)
     first_time = receiver.first_arrival_time or start_time
     return {
         "first_event_after_restart_s": round(first_time - start_time, 2),
-        "drained_events_per_second": round(event_count / (time.monotonic() - first_time)),
+        "drained_events_per_second": round(len(receiver.keys) / (time.monotonic() - first_time)),
     }
 
 
@@ -113,13 +117,13 @@ def main() -> None:
         result = put_objects(cluster, arguments.rate, arguments.duration)
         result["index_bytes"] = sum(row["index_bytes"] for row in cluster.get_status()["ranges"])
         if arguments.mode == "backlog":
-            result |= drain_backlog(cluster, receiver, result["put_count"])
+            result |= drain_backlog(cluster, receiver)
         elif arguments.mode == "delivery":
-            wait_for_keys(receiver, result["put_count"])
+            wait_for_keys(cluster, receiver)
             percentiles = statistics.quantiles(receiver.delays_s, n=100)
             delays_s = {"p50": percentiles[49], "p99": percentiles[98], "max": max(receiver.delays_s)}
             result |= {f"delay_{name}_ms": round(1000 * delay_s) for name, delay_s in delays_s.items()}
-        result["repeated_event_count"] = len(receiver.delays_s) - len(receiver.keys)
+        result["repeated_key_count"] = len(receiver.delays_s) - len(receiver.keys)
     print(json.dumps(result))
 
 

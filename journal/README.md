@@ -92,6 +92,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | Tools | [load-generator.md](load-generator.md) | Verified load, history checking, a phase's duration and backlogs |
 | | [benchmark-rows.md](benchmark-rows.md) | Rows for links, defaults, large bodies and backlogs, and their figures for 0.3.0 |
 | | [quotas.md](quotas.md) | Counting usage on demand, and a bound on a quota's overshoot without a timer |
+| | [events.md](events.md) | Events in the mutation's own record, their bounded backlog, and closing idle trips only in writable time |
 | | [sts.md](sts.md) | Credentials over STS, policies, and revoking a session without a clock |
 | | [safe-defaults.md](safe-defaults.md) | Revocations, changing the cluster secret, HAProxy and host resources |
 | | [operations.md](operations.md) | Build time, the status page, etcd restarts and operator errors |
