@@ -30,6 +30,15 @@ int get_error_status(ErrorCode code) {
   }
 }
 
+// Whether `prefix` probably starts a GET or a HEAD. The method is hidden in a TLS record, so a short one counts.
+bool is_read_request(std::string_view prefix) {
+  constexpr char kTlsApplicationData = 23;
+  constexpr uint8_t kMaxLengthHighByte = 7;  // Below 2 KiB.
+  if (prefix.size() == kInputPrefixSize && prefix[0] == kTlsApplicationData)
+    return static_cast<uint8_t>(prefix[3]) <= kMaxLengthHighByte;
+  return prefix.starts_with("GET ") || prefix.starts_with("HEAD ");
+}
+
 class HttpServerImpl final : public HttpServer {
  public:
   HttpServerImpl(EventLoop& loop, HttpServerOptions options, HttpHandler handler)
@@ -199,6 +208,8 @@ class HttpServerImpl final : public HttpServer {
     } else if (!connection.is_admitted && !(head && try_admit_connection(connection))) {
       head = make_error(ErrorCode::kOverloaded, "server is at max_connections={}", context_.options.max_connections);
     }
+    // A connection that only writes never wakes a thread that batches.
+    if (head && (head->method == "GET" || head->method == "HEAD")) connection.stream->set_urgent_input(is_read_request);
     ServerExchange exchange(context_, connection, reader,
                             head ? std::move(*head) : HttpHead{.method = refused_method, .keep_alive = false});
     if (head) {

@@ -14,12 +14,13 @@ std::unexpected<Error> make_closed_error() {
 InProcessEndpoint::InProcessEndpoint(EventLoop& loop, size_t max_queued_bytes)
     : loop_(loop), mailbox_(std::make_shared<Mailbox<Message>>(loop)), max_queued_bytes_(max_queued_bytes) {}
 
-Result<void> InProcessEndpoint::send_request(Frame request, std::shared_ptr<ReplySink> caller) {
+Result<void> InProcessEndpoint::send_request(Frame request, std::shared_ptr<ReplySink> caller, bool is_urgent) {
   if (queued_request_bytes_ >= max_queued_bytes_) {
     return make_error(ErrorCode::kOverloaded, "calls to another thread exceed max_queued_bytes={}", max_queued_bytes_);
   }
   queued_request_bytes_ += request.get_size();
   if (!mailbox_->send_message({.frame = std::move(request), .caller = std::move(caller)})) return make_closed_error();
+  if (is_urgent) mailbox_->expedite_messages();
   return {};
 }
 

@@ -15,7 +15,7 @@ class InProcessEndpoint final : public ReplySink {
   InProcessEndpoint(EventLoop& loop, size_t max_queued_bytes);
 
   // These two are thread-safe. Errors: kUnreachable after close(), kOverloaded.
-  Result<void> send_request(Frame request, std::shared_ptr<ReplySink> caller);
+  Result<void> send_request(Frame request, std::shared_ptr<ReplySink> caller, bool is_urgent = false);
   void send_reply(uint64_t call_id, Result<RpcMessage>&& reply) override;
 
   Task<> deliver_messages(CallTable& calls, RequestCallback on_request);

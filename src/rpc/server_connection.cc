@@ -30,6 +30,8 @@ class ServerConnection final : public ReplySink, public std::enable_shared_from_
   }
 
   Task<Result<void>> read_requests(Stream& stream, FrameDecoder& decoder, RequestCallback on_request) {
+    // Only writes wait for the BatchPacer's period. The connection of their lane is the one that carries payloads.
+    stream.set_urgent_input([](std::string_view) { return true; });
     while (true) {
       while (batch_.get_size() > options_.max_queued_bytes || running_call_count_ > options_.max_concurrent_calls) {
         co_await batch_written_.wait();
@@ -43,6 +45,7 @@ class ServerConnection final : public ReplySink, public std::enable_shared_from_
           enqueue_frame({.type = FrameType::kExpired, .call_id = frame->call_id});
           continue;
         }
+        if (!frame->message.payload.empty()) stream.set_urgent_input(nullptr);
         ++running_call_count_;
         on_request(*std::move(frame), shared_from_this());
       } else if (frame->type == FrameType::kPing) {

@@ -115,7 +115,8 @@ class TcpTransportImpl final : public TcpTransport {
     };
     if (peer.is_this_transport) return endpoint_->send_request(make_frame(), calls_);
     if (options_.use_in_process_calls) {
-      if (const auto endpoint = peer.slot.get_endpoint()) return endpoint->send_request(make_frame(), endpoint_);
+      if (const auto endpoint = peer.slot.get_endpoint())
+        return endpoint->send_request(make_frame(), endpoint_, /*is_urgent=*/options.lane != RpcLane::kAppend);
     }
     if (uses_keeper(peer, options.lane)) {
       sharing_->hand_off_call(peer.keeper_index, {peer.address, options, loop_.get_time(), std::move(request),

@@ -15,7 +15,8 @@ class BatchPacer {
   using TimePoint = std::chrono::steady_clock::time_point;
   using Duration = std::chrono::nanoseconds;
 
-  // While one exists, the event loop has no period.
+  // While one exists, the event loop has no period. The input that starts a read ends one: see
+  // DescriptorWatcher::set_urgent_input().
   class [[nodiscard]] Exemption {
    public:
     explicit Exemption(BatchPacer& pacer) : pacer_(pacer) { ++pacer_.exemption_count_; }

@@ -28,6 +28,9 @@ class Mailbox : public std::enable_shared_from_this<Mailbox<Message>> {
     return true;
   }
 
+  // Thread-safe. See PostQueue::expedite_functions().
+  void expedite_messages() { post_queue_->expedite_functions(); }
+
   // Returns one or more messages, in the order of sending.
   Task<std::vector<Message>> receive_messages() {
     while (true) {

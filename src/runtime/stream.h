@@ -89,6 +89,8 @@ class Stream {
   // An overloaded event loop then serves this stream in every iteration. For connections within the cluster, so that a
   // backlog of clients delays neither heartbeats nor requests in progress. Call it at most once.
   virtual void prioritize_events() {}
+  // See DescriptorWatcher::set_urgent_input(). The filter receives the bytes below TLS.
+  virtual void set_urgent_input(InputFilter /*filter*/) {}
 };
 
 // kHigh calls Stream::prioritize_events() before the connection is established.

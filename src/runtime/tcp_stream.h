@@ -30,6 +30,7 @@ class TcpStream final : public Stream {
   Task<> shutdown_write() override;
   std::string get_peer_address() const override;
   void prioritize_events() override { watcher_.prioritize_events(); }
+  void set_urgent_input(InputFilter filter) override { watcher_.set_urgent_input(filter); }
   TimePoint get_arrival_time() const override { return arrival_time_; }
   void backdate_input(TimePoint time) override;
   bool has_peer_closed() const override;

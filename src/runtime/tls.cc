@@ -117,6 +117,7 @@ class TlsStream final : public Stream {
   SSL* get_ssl() { return session_->ssl.get(); }
   std::string get_peer_address() const override { return transport_->get_peer_address(); }
   void prioritize_events() override { transport_->prioritize_events(); }
+  void set_urgent_input(InputFilter filter) override { transport_->set_urgent_input(filter); }
   TimePoint get_arrival_time() const override { return transport_->get_arrival_time(); }
   void backdate_input(TimePoint time) override { transport_->backdate_input(time); }
   bool has_peer_closed() const override { return transport_->has_peer_closed(); }
