@@ -88,6 +88,23 @@ A real cluster showed another. The first tolerance suited Poisson arrivals, and 
 
 Both targets are missed: 0.53 times the CPU instead of 0.5, and 1.19 times the peak instead of 1.5. Batching was not measured with relayed replication, nor were large reads beside batched writes.
 
+## Reads end the period
+
+A read still waited for the period twice, at its gateway and at the owner. At 10,000 appends/s a HEAD's median was 3.6 to 4.2 ms, against 1.5 in 0.3.0.
+
+| Option | Assessment |
+| --- | --- |
+| No loop period, and only longer rounds | HEAD takes 0.9 ms, but an append costs 110 µs more (first table) |
+| Wake for every event, and sleep again unless it starts a read | Not built. It keeps all wake-ups, about three per append |
+| Tell a forwarded query from a write by the bytes that arrived | Not built. Every forwarded write would wake its owner |
+| **Sleep on a second epoll set, which has only connections that may carry reads** | Chosen |
+
+An HTTP connection joins that set with its first GET or HEAD, so a vehicle's never does. On a pooled connection the thread wakes, peeks at five bytes, and sleeps again unless they are a read's method or a short TLS record.
+Queries are forwarded on the bulk lane, and an RPC connection leaves the set with its first payload. A response that waits for space in its socket also ends the period.
+The first request of a new connection still waits for it.
+
+Five alternating phases at 4,000/s on 8 server cores of a loaded machine: HEAD's median fell from 3.4 to 1.2 ms, and an append cost 588 µs instead of 572.
+
 ## What remains
 
 One profile of a prototype with fixed intervals, on a loaded machine, as shares of the gateways' and targets' samples:
@@ -109,6 +126,6 @@ is queueing: at 24,000/s each gateway thread is about 70% busy, 24 loops share 1
 
 ## Costs
 
-- While a thread batches, every client of it waits, not only vehicles: an append about 8 ms, and a HEAD about 3 ms. A workload of reads alone never starts it.
+- While a thread batches, every write through it waits about 8 ms, not only those of vehicles. A workload of reads alone never starts it.
 - A closed loop above 400 writes/s per thread loses 2 to 3% to trials. One whose rate falls by less than 38%, which takes about 100 clients in the benchmark's shape, is batched.
 - If a closed loop replaces an open one at a similar rate, it is batched until the next pause, which is every 16 s.

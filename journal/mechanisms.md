@@ -19,7 +19,7 @@ The owner locks the key, validates the request against the committed state, assi
 log segment. Concurrent records share a round, and payloads are written only there. If a replica makes no progress, the
 owner sends the uncommitted records, with the same LSNs, to a standby segment. So a dead target costs one hedge delay.
 One CAS lists about a second's supply of standbys, with spares for any two failures. A standby gets its zones one hedge delay before its first record.
-Under load, a thread [batches](../src/runtime/batch_pacer.h): it polls every 1 to 2.5 ms, and starts a round every fourth time, unless a read waits. It stops if that lowers the rate of writes, as it does when clients wait for each response.
+Under load, a thread [batches](../src/runtime/batch_pacer.h): it polls every 1 to 2.5 ms, and starts a round every fourth time, unless a read arrives or waits. It stops if that lowers the rate of writes, as it does when clients wait for each response.
 A write has a [fixed layout](../src/protocol/range_call.h), and the owner starts a coroutine for it only if a step has to wait.
 
 A round leaves the gateway once: one replica's target [relays](../src/protocol/relay_messages.h) it to the other two, and returns all three replies. After half a hedge delay, the owner asks it which replica is late.
