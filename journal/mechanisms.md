@@ -42,8 +42,8 @@ The [followers](../src/gateway/follower_registry.h) of a trip on one thread shar
 A notification is only a hint: the bytes come from an ordinary read. A follower reads no more than its socket accepts, so a stalled one holds no buffer.
 
 Writes wait in [one queue](../src/maintenance/write_queue.h) at their owner, which serves them as fast as commits and GC permit. Credentials take turns, and otherwise
-the earliest first attempt is next, through whichever gateway it came. Replies carry credits, which bound what a sender has in flight. Beyond them, a write sends a ticket, and
-its payload after the grant. Other requests, and all before an upgrade is finalized, take turns at their sender. A backlog is refused after 200 ms, and a retry later. Bulk reads get a guaranteed rate, and more only
+the earliest first attempt is next, through whichever gateway it came. Beyond a fixed allowance in flight, or after a refusal, a write sends a ticket, and
+its payload after the grant. Other requests, and all before an upgrade is finalized, take turns at their sender. A write that is over a second from its turn is refused at once. Bulk reads get a guaranteed rate, and more only
 while appends do not slow down.
 
 The index is an in-memory LSM tree whose blocks have the [same bytes](../docs/on-disk-format.md#index) on zones. A checkpoint writes the

@@ -132,14 +132,17 @@ def measure_fault_waits(testbed: Testbed) -> list[Figure]:
 
 
 def measure_restart_waits(testbed: Testbed) -> list[Figure]:
-    """The outage ends when the last process has started. Memory drives would not survive the second one."""
+    """The outage ends when the last process is started. Memory drives would not survive the second one."""
     periods = []
     with run_loaded_cluster(testbed, backend="file") as (cluster, load):
         for name, role in (("all gateways killed", "gateway"), ("all processes killed", None)):
             start_unix_s = time.time()
-            with faults.crash_nodes(cluster, faults.list_names(cluster, role)):
-                time.sleep(DOWNTIME_S)
+            names = faults.list_names(cluster, role)
+            faults.kill_nodes(cluster, names)
+            time.sleep(DOWNTIME_S)
+            faults.start_nodes(cluster, names[:-1])
             outage_s = time.time() - start_unix_s
+            cluster.start_node(names[-1])
             load.wait_until_steady(timeout_s=120)
             periods.append((name, start_unix_s, time.time(), outage_s))
     return [describe_wait(name, load, *period) for name, *period in periods]

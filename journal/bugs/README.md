@@ -70,7 +70,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [With etcd 3.6, a learner failed calls](etcd-learner-fails-calls.md)
 - [A failed allocation ended a process without a message](failed-allocation-has-no-message.md)
 - [Reads stopped after a failover with two usable failure domains (partly open)](failover-needs-three-domains.md)
-- [Targets with few zones refuse writes below 85% (partly open)](few-zones-refuse-writes.md)
+- [Targets with few zones refuse writes below 85%](few-zones-refuse-writes.md)
 - [A complete upload by ffmpeg was discarded](ffmpeg-upload-is-discarded.md)
 - [Writes got 507 at a fill of 35% if objects had much metadata](fill-ignores-metadata.md)
 - [The first list of targets includes a spare target, which blocks a rebuild](first-list-includes-spare-target.md)

@@ -1,4 +1,4 @@
-# Targets with few zones refuse writes below 85% (partly open)
+# Targets with few zones refuse writes below 85%
 
 **Found by** the main job on three targets with 104 zones of 128 MiB.
 
@@ -48,4 +48,18 @@ That still misses 85%, and `ZoneClassModelTest` then finds a stall with one rang
 
 **Drains.** An independent tester (a model) drained one of four targets with 400 zones of 512 KiB. The drain's check assumes that 90% can be filled, but these refused writes at 84%, so it never ended. `undrain` restored the writes. With 200 zones of 2 MiB it completed.
 
-**Tests.** `SmallClusterBalancerTest`. `FewZonesKnownIssueTest.WritesGet507Below85Percent` is the expected failure.
+## In 0.4.0
+
+The overhead cannot be removed, so the manual states a minimum: 256 zones of 4 MiB or more. The earlier 150 was too low. In the simulator, 170 zones of 2 MiB get a second range, and 177 writes got 507 at 85%
+with objects of 3 MiB among them. With 256 zones and three ranges, none did.
+
+Two rules had assumed that any cluster can be filled to 90%:
+
+| Rule | Fault | Now |
+| --- | --- | --- |
+| A backlog of 5 s with little garbage means 507 above 90% | 256 zones of 1 MiB stop at 89%, where GC still frees a few zones. Writes got 3,843 503s and no 507 in 20 s, and waited 12.6 s | The limit is the usable capacity: all zones less the floors, four open segments per range and 3% of garbage, if that is below 90% |
+| A drain may fill the other targets to 90% | See above | The data must also fit beside the floors, and beside the used space that is neither live nor collectable |
+
+The drain's overhead is measured, not estimated: the ends of zones take from 0 to 12%, depending on the size of the records.
+
+**Tests.** `SmallClusterBalancerTest`, and `few_zones_test.cc`. It replaces the expected failure, which demanded 80% of 48 zones. That leaves 9 zones, where the floors alone take 8.

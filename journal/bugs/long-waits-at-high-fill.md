@@ -60,4 +60,14 @@ Both were seen with 320 saturated targets. These runs had no CPU model and at mo
 ## In 0.4.0
 
 The [owner's queue](../write-queue.md) serves the backlog in order, which lowered the longest wait of this load from 18.8 to 12.7 s. `HighFillKnownIssueTest` still fails:
-the cluster takes about 550 writes per second, so its 6,060 need 11 s in any order. The estimate of 9 s above was wrong. Only a faster GC can end it.
+the cluster takes about 550 writes per second, so its 6,060 need 11 s in any order. The estimate of 9 s above was wrong. Only a faster GC can end it. These attempts did not suffice, in one simulated run each:
+
+| While writes wait for zones | Longest wait in `WriteBacklogTest` | With the known issue's large objects |
+| --- | --- | --- |
+| As it is | 12.9 s, at 507 writes per second | Over 11.9 s |
+| The throttle's share grows with age 4 times faster, or not at all | 13.7 s; 14.0 s | |
+| GC may run further evacuations at any fill | 10.4 s, at over 606 | Over 11.1 s |
+| GC is not paced | | Over 11.9 s |
+| Both | | Over 10.7 s |
+
+A client of the known issue gives up after 10 s, so its figures are lower bounds. Further evacuations cost real processes a tenth of their rate at this fill (see above), so they remain a [patch](../backlog-gc.patch).

@@ -13,6 +13,7 @@
 #include "controller/target_map.h"
 #include "protocol/controller_methods.h"
 #include "protocol/fill_ceiling.h"
+#include "protocol/zone_floors.h"
 
 namespace zonestore {
 namespace {
@@ -101,6 +102,29 @@ uint64_t estimate_required_bytes(const ClusterState& state, const ClusterSummary
   return required_bytes;
 }
 
+// Returns the used space that is neither live nor collectable: open segments, and the ends of zones.
+uint64_t estimate_overhead_bytes(const ClusterState& state, const ClusterSummary& summary, uint64_t required_bytes) {
+  const uint64_t occupied_bytes = summary.capacity_bytes - summary.free_bytes + summary.missing_bytes;
+  return occupied_bytes -
+         std::min(occupied_bytes, required_bytes + make_cluster_space(state, summary).gc().reclaimable_bytes());
+}
+
+// Returns the space that the targets of `summary` keep free for deletes, GC and failover.
+uint64_t compute_floor_bytes(const ClusterState& state, const ClusterSummary& summary) {
+  const double ranges_per_zone =
+      static_cast<double>(kReplicaCount * state.ranges.size()) / std::max(1.0, static_cast<double>(summary.zone_count));
+  uint64_t floor_zone_count = 0;
+  for (const auto& [node_id, node] : state.nodes) {
+    const auto zone_count = static_cast<uint32_t>(count_writable_zones(node).zone_count);
+    if (zone_count == 0 || get_target_state(state, node_id) != pb::TARGET_STATE_UP) continue;
+    floor_zone_count +=
+        compute_zone_floor(pb::ZONE_CLASS_DATA, {.zone_count = zone_count,
+                                                 .drive_count = static_cast<uint32_t>(node.drives.size()),
+                                                 .range_count = ranges_per_zone * zone_count});
+  }
+  return floor_zone_count * summary.min_zone_capacity;
+}
+
 // Returns by how much the live bytes grow if the segments of `drained` are rewritten onto zones of the cluster's size.
 uint64_t estimate_rewrite_growth(const ClusterState& state, const ClusterSummary& summary, const NodeEntry& drained) {
   const auto count_large_zones = [&](const NodeEntry& node) {
@@ -139,6 +163,7 @@ Result<void> check_drain(ClusterState& state, uint32_t target_id, pb::NodeRecord
   const bool allows_writes = can_commit_records(state);
   const ClusterSummary drained_summary = summarize_cluster(state);
   const uint64_t usable_bytes = get_usable_bytes(make_cluster_space(state, drained_summary));
+  const uint64_t floor_bytes = compute_floor_bytes(state, drained_summary);
   std::swap(state.nodes.at(target_id).record, record);
   const auto make_refusal = [&](std::string_view remainder) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -159,12 +184,17 @@ Result<void> check_drain(ClusterState& state, uint32_t target_id, pb::NodeRecord
   }
   const bool keeps_capacity = get_target_state(state, target_id) == pb::TARGET_STATE_UP &&
                               usable_bytes >= get_usable_bytes(make_cluster_space(state, summary));
-  const uint64_t required_bytes =
-      estimate_required_bytes(state, summary) + estimate_rewrite_growth(state, summary, state.nodes.at(target_id));
-  if (keeps_capacity || static_cast<double>(required_bytes) <= kFillCeiling * static_cast<double>(usable_bytes))
+  const uint64_t live_bytes = estimate_required_bytes(state, summary);
+  const uint64_t required_bytes = live_bytes + estimate_rewrite_growth(state, summary, state.nodes.at(target_id));
+  // Targets with few or small zones are full below kFillCeiling.
+  const uint64_t reserved_bytes = floor_bytes + estimate_overhead_bytes(state, summary, live_bytes);
+  if (keeps_capacity || (static_cast<double>(required_bytes) <= kFillCeiling * static_cast<double>(usable_bytes) &&
+                         required_bytes + reserved_bytes <= usable_bytes)) {
     return {};
+  }
   return make_refusal(
-      fmt::format("usable_bytes={} for required_bytes={}, so writes would get 507", usable_bytes, required_bytes));
+      fmt::format("usable_bytes={} for required_bytes={} and reserved_bytes={}, so writes would get 507", usable_bytes,
+                  required_bytes, reserved_bytes));
 }
 
 }  // namespace

@@ -53,6 +53,9 @@ class SpaceMonitor {
   bool must_postpone_repair();
   // True if GC is slow because of the fill, or will be once all data has three copies.
   bool lacks_capacity() const;
+  // Like exceeds_fill_ceiling(), but also true if the floors and the open segments leave GC too little garbage. Targets
+  // with few zones reach that at a lower fill.
+  bool exceeds_usable_capacity() const;
   // Errors: kNoSpace, if the free zones cannot supply the first segments and the reserve of that many more ranges.
   Result<void> admit_ranges(uint32_t added_count);
 

@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from support.cluster import Cluster, run_cluster
-from support.faults import list_names, start_nodes, wait_until_healthy
+from support.faults import kill_nodes, list_names, start_nodes, wait_until_healthy
 from support.process import BINARY, run_command
 
 CLONE_NEWNET = 0x40000000
@@ -96,10 +96,16 @@ def enter_network_namespace() -> Iterator[None]:
 @contextlib.contextmanager
 def run_partitionable_cluster(directory: Path, **options: object) -> Iterator[PartitionableCluster]:
     with enter_network_namespace(), run_cluster(directory, **options) as started:
-        started.stop()
         cluster = PartitionableCluster(directory, started.base_port)
         cluster.mark_connections()
-        for role in ("etcd", "controller", "target", "gateway"):
-            start_nodes(cluster, list_names(cluster, role))
-        wait_until_healthy(cluster)
+        if options.get("backend") == "memory":
+            for name in list_names(cluster):  # One at a time, because a target loses its drives' content.
+                kill_nodes(cluster, [name])
+                cluster.start_node(name)
+                wait_until_healthy(cluster)
+        else:
+            cluster.stop()
+            for role in ("etcd", "controller", "target", "gateway"):
+                start_nodes(cluster, list_names(cluster, role))
+            wait_until_healthy(cluster)
         yield cluster

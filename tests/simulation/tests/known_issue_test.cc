@@ -196,21 +196,6 @@ class LoadKnownIssueTest : public HighFillTest {
   }
 };
 
-class FewZonesKnownIssueTest : public LoadKnownIssueTest {
- protected:
-  FewZonesKnownIssueTest()
-      : LoadKnownIssueTest(make_small_config(/*target_count=*/3, {.zone_count = 48, .zone_capacity_bytes = 2 << 20},
-                                             /*gateway_count=*/1)) {}
-};
-
-// journal/bugs/few-zones-refuse-writes.md
-TEST_F(FewZonesKnownIssueTest, WritesGet507Below85Percent) {
-  run_task(fill_cluster(0.8));
-  simulator.run_for(2s);
-  expect_fill_within_promise();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(no_space_count, 0), "no_space_count");
-}
-
 // Eight targets at 85%.
 class HighFillKnownIssueTest : public LoadKnownIssueTest {
  protected:
