@@ -172,7 +172,6 @@ pb::ClusterSpace make_cluster_space(const ClusterState& state, const ClusterSumm
   space.set_free_bytes(summary.free_bytes);
   space.set_live_bytes(summary.live_bytes);
   space.set_missing_bytes(summary.missing_bytes);
-  space.set_data_bytes(summary.data_bytes);
   space.set_under_replicated_segments(summary.under_replicated_segments);
   add_unplaceable_space(space, summary);
   space.set_range_count(state.ranges.size());

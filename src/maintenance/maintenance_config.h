@@ -25,9 +25,6 @@ struct MaintenanceConfig {
   size_t max_concurrent_evacuations = 2;  // Per range. More run above kFillCeiling if their groups are small.
   // One evacuation sorts the survivors of up to this many victims together.
   size_t max_group_size = 12;
-  // While three replicas of all data would fit, younger segments are coded only if GC needs their zones, because many
-  // of their records may be deleted first (journal/coded-gc.md).
-  Duration min_conversion_age = 30s;
   // The period of the scans of a range's segment table while nothing is urgent.
   Duration scan_interval = 1s;
 

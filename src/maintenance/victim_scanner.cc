@@ -29,7 +29,7 @@ struct Garbage {
 }  // namespace
 
 OutputKey choose_group_key(const VictimTable& table, const TripleCounts& triples, const pb::Segment& victim) {
-  if (table.is_coded_candidate(victim) && table.get_output_policy(victim)) return {.is_coded = true};
+  if (victim.has_coding() && table.get_output_policy(victim)) return {.is_coded = true};
   return triples.choose_destination(victim);
 }
 
@@ -154,8 +154,7 @@ void VictimScanner::evaluate_segment(const pb::Segment& segment, ScanResult& sca
 void VictimScanner::add_conversion(const pb::Segment& segment, ScanResult& scan) const {
   const SegmentId segment_id = segment.segment_id();
   const std::optional<CodingPolicy> policy = table_.get_conversion_policy();
-  if (!policy || segment.has_coding() || !table_.is_groupable(segment) || table_.is_conversion_postponed(segment))
-    return;
+  if (!policy || segment.has_coding() || !table_.is_groupable(segment)) return;
   if (context_.is_in_use(segment_id)) {
     if (segment.kind() == pb::SEGMENT_KIND_LOG)
       scan.tail_conversion_count += table_.get_live_zone_count(segment) / policy->data_count;
@@ -177,7 +176,7 @@ void VictimScanner::add_candidate(const pb::Segment& segment, double utilization
   Victim victim{segment_id, compute_victim_score(context_.config.victim_policy, utilization, age_ms),
                 table_.get_live_fraction(segment), segment.record_limit()};
   const OutputKey key = choose_group_key(table_, triples_, segment);
-  if (table_.is_coded_candidate(segment)) {
+  if (segment.has_coding()) {
     // Coded victims on any targets share a key, so one that relieves no target would block the others.
     if (sum_pressures(context_.space, RedundancyScheme(segment).list_target_ids()) == 0) return;
     const uint32_t data_count = table_.get_output_policy(segment).value_or(CodingPolicy{.data_count = 1}).data_count;

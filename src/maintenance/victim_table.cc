@@ -51,7 +51,7 @@ double VictimTable::get_utilization(const pb::Segment& segment, const PeerUsage&
   const RedundancyScheme scheme(segment);
   double utilization = get_live_fraction(segment, peers);
   // A wider code gains zones even without garbage.
-  if (is_coded_candidate(segment)) {
+  if (scheme.is_coded()) {
     const CodingPolicy policy = get_output_policy(segment).value_or(CodingPolicy());
     utilization *= get_zones_per_data_zone(policy) / get_zones_per_data_zone(scheme.get_code());
   }
@@ -65,7 +65,7 @@ double VictimTable::get_utilization(const pb::Segment& segment, const PeerUsage&
   const int replica_count = scheme.get_replica_count();
   if (zone_count == replica_count) return utilization;
   const int copy_count =
-      replica_count - (!is_coded_candidate(segment) && make_output_key(context_, segment).deferred_target_id ? 1 : 0);
+      replica_count - (!scheme.is_coded() && make_output_key(context_, segment).deferred_target_id ? 1 : 0);
   return zone_count == 0 ? 1 : utilization * copy_count / static_cast<double>(zone_count);
 }
 
@@ -144,11 +144,6 @@ std::optional<CodingPolicy> VictimTable::get_output_policy(const pb::Segment& vi
                                                  policy->parity_count, policy->data_count));
   }
   return policy;
-}
-
-bool VictimTable::is_conversion_postponed(const pb::Segment& segment) const {
-  return free_policy_ && is_groupable(segment) && fits_as_replicas(context_.space.get_cluster_space()) &&
-         (context_.runtime.get_unix_time_ms() - segment.data_time_ms()) * 1ms < context_.config.min_conversion_age;
 }
 
 void VictimTable::record_coded_output(bool is_written) {

@@ -69,12 +69,6 @@ class VictimTable {
   void delay_loans();
   // Returns the code for the survivors of `victim`. A coded one may also borrow a zone on each of its own targets.
   std::optional<CodingPolicy> get_output_policy(const pb::Segment& victim) const;
-  // True if GC converts the replicated segment only as a victim. See MaintenanceConfig::min_conversion_age.
-  bool is_conversion_postponed(const pb::Segment& segment) const;
-  // True if the segment competes with other victims by the cost of a coded output, even if that cannot be placed now.
-  bool is_coded_candidate(const pb::Segment& segment) const {
-    return segment.has_coding() || (has_free_zones_ && is_conversion_postponed(segment));
-  }
   // After a failure GC writes replicas, for a time that doubles with each further one.
   void record_coded_output(bool is_written);
 

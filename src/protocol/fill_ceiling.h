@@ -17,11 +17,6 @@ inline bool exceeds_fill_ceiling(const pb::ClusterSpace& space) {
          kFillCeiling * static_cast<double>(get_usable_bytes(space));
 }
 
-// Whether the live data would stay below kFillCeiling without erasure coding.
-inline bool fits_as_replicas(const pb::ClusterSpace& space) {
-  return 3 * static_cast<double>(space.data_bytes()) <= kFillCeiling * static_cast<double>(space.capacity_bytes());
-}
-
 // True if a complete repair leaves most of the space that is not live to ingest. It then runs at any fill.
 inline bool is_repair_small(const pb::ClusterSpace& space) {
   return space.live_bytes() + (3 * space.missing_bytes()) <= get_usable_bytes(space);

@@ -50,7 +50,6 @@ void enable_coding(Random& random, RunConfig& config, bool fills_cluster) {
   ClusterConfig& cluster = config.cluster;
   const CodingPolicy policy = random.draw_value<CodingPolicy>({{2, 2}, {4, 2}, {3, 3}});
   cluster.coding_policy = policy;
-  cluster.gateway.maintenance.min_conversion_age = cluster.gateway.range.max_tail_age / 2;
   if (random.draw_boolean(0.5)) {
     std::vector<FaultType>& types = config.faults.types;
     types.insert(types.end(), 1 + (types.size() / 8), {"member_bit_rot", &FaultInjector::corrupt_next_members});

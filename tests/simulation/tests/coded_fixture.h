@@ -10,7 +10,7 @@ inline constexpr CodingPolicy kPolicy{.data_count = 4, .parity_count = 2};
 inline ClusterConfig make_coded_config(const std::function<void(ClusterConfig&)>& change) {
   ClusterConfig config{.target_count = 9, .failure_domain_count = 9};
   config.coding_policy = kPolicy;
-  config.gateway.range.max_tail_age = config.gateway.maintenance.min_conversion_age = 2s;
+  config.gateway.range.max_tail_age = 2s;
   config.controller.restart_grace_period = 5s;
   change(config);
   return config;

@@ -151,21 +151,7 @@ TEST_F(ReplicatedFullClusterTest, FirstConversionBorrowsItsZones) {
   expect_all_objects();
 }
 
-class PostponedConversionTest : public CodedSpaceTest {
- protected:
-  PostponedConversionTest()
-      : CodedSpaceTest([](ClusterConfig& config) { config.gateway.maintenance.min_conversion_age = 60s; }) {}
-};
-
-TEST_F(PostponedConversionTest, YoungDataWaitsWhileItsReplicasFit) {
-  add_objects(60);
-  simulator.run_for(30s);
-  EXPECT_EQ(get_status().coded_user_bytes(), 0);
-  simulator.run_for(40s);
-  EXPECT_GE(get_status().coded_user_bytes(), 48 * kChunkSize);
-}
-
-TEST_F(PostponedConversionTest, YoungDataIsCodedOnceItsReplicasWouldNotFit) {
+TEST_F(CodedSpaceTest, CodesNearlyAllDataThatReplicasCouldNotHold) {
   EXPECT_EQ(add_objects(800), 800);
   simulator.run_for(5s);
   EXPECT_GT(get_status().coded_user_bytes(), 0.95 * 800 * kChunkSize);

@@ -10,7 +10,7 @@ constexpr uint64_t kSourceSize = 30 * kMaxRecordPayloadSize;
 ClusterConfig make_config(CodingPolicy policy = {}, uint32_t cluster_version = kMaxClusterVersion) {
   ClusterConfig config{.cluster_version = cluster_version, .coding_policy = policy};
   config.target_count = config.failure_domain_count = 9;
-  config.gateway.range.max_tail_age = config.gateway.maintenance.min_conversion_age = 2s;
+  config.gateway.range.max_tail_age = 2s;
   config.controller.restart_grace_period = 5s;
   return config;
 }
