@@ -143,22 +143,46 @@ def measure_reboot(rig: RigCluster) -> JsonObject:
     return result | {"repair_mb": round(count_repair_bytes(rig) / 1e6)}
 
 
-def measure_repair(rig: RigCluster) -> JsonObject:
-    """Loses a target for good, whose two partners are the sources. Requires two triples, and runs last."""
+def measure_rates(rig: RigCluster, count_bytes: Callable[[], float]) -> JsonObject:
+    """Returns the growth of `count_bytes` over --duration, first beside the main job and then alone."""
+
+    def measure_rate() -> JsonObject:
+        initial_bytes = count_bytes()
+        start_time = time.monotonic()
+        time.sleep(rig.arguments.duration)
+        return {"mb_per_s": round((count_bytes() - initial_bytes) / (time.monotonic() - start_time) / 1e6)}
+
+    with rig.run_main_job(rig.arguments.duration) as during:
+        during |= measure_rate()
+    return {"during": during, "idle": measure_rate()}
+
+
+def measure_baseline(rig: RigCluster) -> JsonObject:
     for _ in ("warm-up", "baseline"):
-        with rig.run_main_job(rig.arguments.duration) as before:
+        with rig.run_main_job(rig.arguments.duration) as result:
             pass
+    return result
+
+
+def measure_conversion(rig: RigCluster) -> JsonObject:
+    """Changes the code to --new-code, and runs last. Rates are of the bytes that GC writes."""
+    before = measure_baseline(rig)
+    rig.set_code(rig.arguments.new_code)
+    return {"before": before, **measure_rates(rig, rig.count_survivor_bytes)}
+
+
+def measure_repair(rig: RigCluster) -> JsonObject:
+    """Loses a target for good. Requires two triples, and runs last. Rates are of the bytes that sources supply."""
+    before = measure_baseline(rig)
     victim = rig.targets.pop(0)
     rig.stop_nodes([victim])
     rig.declare_lost(victim)
     with rig.run_main_job(duration_s=2) as onset:  # The logs also leave the lost target.
         pass
-    with rig.run_main_job(rig.arguments.duration) as during:
-        initial_bytes = count_repair_bytes(rig)
-        start_time = time.monotonic()
-    rate = (count_repair_bytes(rig) - initial_bytes) / (time.monotonic() - start_time)
+    rates = measure_rates(rig, lambda: count_repair_bytes(rig))
     assert rig.get_status()["under_replicated_segments"] > 0, "the repair ended before the measurement"
-    return {"before": before, "onset": onset, "during": during, "mb_per_s_per_source": round(rate / 2e6)}
+    source_count = len(rig.targets) if rig.get_status()["coding"] else 2
+    return {"before": before, "onset": onset, **rates, "source_count": source_count}
 
 
 SCENARIOS: dict[str, Callable[[RigCluster], JsonObject]] = {
@@ -170,13 +194,14 @@ SCENARIOS: dict[str, Callable[[RigCluster], JsonObject]] = {
     "scrub": measure_scrub,
     "rebuild": measure_rebuild,
     "reboot": measure_reboot,
+    "conversion": measure_conversion,
     "repair": measure_repair,
 }
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS)[:-4])
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS)[:-5])
     parser.add_argument("--duration", type=float, default=30, help="seconds of the steady state")
     parser.add_argument("--load", type=float, default=1, help="a multiple of production's load per target")
     parser.add_argument("--gateways", type=int, default=2)
@@ -189,6 +214,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--active-zones", type=int, default=0, help="per drive: half written ones for the power cut")
     parser.add_argument("--zone-size", type=int, default=1 << 30)
     parser.add_argument("--zone-format", type=int, default=2, help="1 is that of version 0.1.0")
+    parser.add_argument("--code", help="K+M or off, for the aged data. With it, chunks are zeros and a stamp")
+    parser.add_argument("--new-code", default="off", help="for the scenario `conversion`, which also needs --code")
     parser.add_argument("--ranges", type=int, default=8, help="the ranges that have an index and an owner")
     parser.add_argument("--ranges-per-triple", type=float, default=21.5, help="as in production; it sets their size")
     parser.add_argument("--vehicles-per-range", type=int, default=870)

@@ -97,6 +97,8 @@ class RigCluster:
         options["segments_per_range"] = int(
             segment_count / max(arguments.ranges_per_triple * arguments.triples, arguments.ranges)
         )
+        if arguments.code:
+            options["zero_content"] = True
         if name in self.targets:
             options["index"] = self.targets.index(name)
         return [str(PROGRAM), command, self.get_config_flag(name), "--fixed-ranges", *format_flags(options)]
@@ -122,6 +124,22 @@ class RigCluster:
 
     def create_cluster(self) -> None:
         run_command(BINARY, "init", self.get_config_flag())
+
+    def set_code(self, code: str) -> None:
+        run_command(BINARY, "coding", code, self.get_config_flag())
+
+    def count_survivor_bytes(self) -> float:
+        return self.sum_target_metric("zonestore_drive_written_bytes_total", kind="survivor")
+
+    def convert_data(self) -> None:
+        def is_converted() -> bool:
+            initial_bytes = self.count_survivor_bytes()
+            time.sleep(5)
+            return self.count_survivor_bytes() == initial_bytes
+
+        self.wait_until_balanced()
+        self.set_code(self.arguments.code)
+        wait_until(is_converted, "GC has stopped", 10 * TIMEOUT_S)
 
     def get_status(self) -> JsonObject:
         status: JsonObject = json.loads(run_command(BINARY, "status", "--json", self.get_config_flag()))
@@ -188,6 +206,8 @@ class RigCluster:
 
         # Ranges without a previous owner would all go to the first thread that starts.
         wait_until(lambda: count_serving_ranges() >= self.arguments.ranges, "every range has an owner", TIMEOUT_S)
+        if self.arguments.code:
+            self.convert_data()
         self.stop_nodes(list(self.processes))
 
     def reopen_aged_zones(self) -> None:

@@ -28,7 +28,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [drive-write-path.md](drive-write-path.md) | The cost of a write to a memory or file drive |
 | | [target-batches.md](target-batches.md) | Fixed-layout messages, the fused CRC and copy, and the limit of file drives |
 | | [index-layout.md](index-layout.md) | Index bytes and time per object |
-| | [erasure-coding.md](erasure-coding.md) | Coded segments, which are unfinished: the options, how replica counting would lose their data, and what remains |
+| | [erasure-coding.md](erasure-coding.md) | Coded segments: the options, the format, and how replica counting would lose their data |
 | | [coded-placement.md](coded-placement.md) | Bounded sets of targets for coded segments |
 | | [coding-operation.md](coding-operation.md) | Switching the code, and repair, drain and rebuild with it |
 | | [coded-gc.md](coded-gc.md) | GC with a code: a full cluster, eager or lazy conversion, and the benchmark at twice the data |

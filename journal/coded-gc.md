@@ -61,7 +61,10 @@ reaches 14% of a range's zones, and a checkpoint makes all of it convertible at 
 In the targets' profile, the kernel takes 54%, and ISA-L's encoding 2.2%. I did not try larger batches for the data members, whose
 records come from eight sources. Placing a member where its victim is would halve a conversion's traffic, but undo the [bounded sets](coded-placement.md).
 
-These ran on a loaded machine, with the chosen settings:
+The final code has three alternating runs in [the manual](../docs/performance.md#erasure-coding). With three quarters of the benchmark's capacity, on a loaded machine, the rows
+`coded-expiry`, `coded-mixed` and `coded-random` wrote 4.66, **5.94** and 6.97 drive bytes per user byte, for goals of 4.8, 5.9 and 7.0. With the whole capacity, `mixed` wrote 5.62.
+
+These earlier runs were on a loaded machine too:
 
 | Run | Result |
 | --- | --- |
@@ -79,10 +82,26 @@ The lazy variant converts a segment only as a victim, which competes with the co
 | 1.25 | 4.39 / 4.51 / 4.61 | 5.67 / 5.08 / 4.67 |
 | 1.5 | 4.39 / 4.52 / 4.83 | 5.74 / 5.59 / 5.36 |
 
-It wins only while three replicas would fit, and the measurement agrees there. Alone, it would also never code an idle cluster,
-whose operator waits for free space. So **a segment is lazy while it is younger than 30 s and three replicas of all data fit within 90%**, and eager otherwise.
-An idle range's tail waits as long. Production's data lives for days, so there this is the eager variant: the lazy line above
-describes data that is deleted within seconds, as the benchmark's is.
+It wins only while three replicas would fit, and the measurement agrees there. Whoever turns coding on has more data than that. It would also never code an idle cluster,
+whose operator waits for free space or for a higher M. So **conversions are eager.**
+
+A hybrid came first: a segment was lazy while it was younger than 30 s and three replicas of all data fit within 90%. Footage lives for days, so for users that was the eager variant.
+It only improved the benchmark, whose data is deleted within seconds, and it hid the conversions from short tests. [lazy-conversion.patch](lazy-conversion.patch) restores it.
+
+## Two targets destroyed
+
+The tester's writes had waited for 17 s, on 12 targets of 128 zones of 1 MiB with 8+2 and twice the data. The guess was the loaded machine. **It was wrong:** the waits came back at a
+third of that load. These are single runs of 30 to 50 s on four shared cores, in which two targets are killed and declared lost. The status shows a fill of 86% to 88% after each repair.
+
+| Zones | Code | Appends/s | Drive bytes per user byte | Longest wait |
+| --- | --- | --- | --- | --- |
+| 1 MiB | 8+2 | 300 | 26; 28 | 13.8 s; 6.3 s |
+| 1 MiB | Three replicas at that fill | 300 | 33 | 5.4 s |
+| 4 MiB | 8+2 | 600 | 20 | 0.39 s |
+
+A zone of 1 MiB holds 15 chunks of 64 KiB, and `fill` omits its empty end of 6%. So the data took 92% of the zones, and the floors another 5%. GC copied 25 bytes for each one that it freed, and its
+rate was about the offered one. Writes therefore stood in a backlog of 2 to 3 s. The longest waits were mostly duplicates, which lost their position in the queue when their twin was admitted.
+Replicas have the same limit, and `cluster up` [avoids that zone size](gc-traffic.md#zone-size).
 
 ## With coding off
 

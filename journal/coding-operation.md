@@ -66,6 +66,38 @@ right, that repair keeps two thirds of its rate beside ingest, and that a cold c
 as freeing 1%. It now counts as freeing its size. A conversion backlog was already paced: on an idle cluster a data member is written at 60 MB/s,
 and no conversion had ended after 110 s. The coded data of these runs was therefore written by a build without that pacing.
 
+## Conversions that restarted
+
+With zones of 1 GiB, a conversion takes two minutes on an idle cluster. While another cluster shared the rig's cores, eight failed within four minutes, and none succeeded. Alone, none failed.
+My guesses were the timeout of 5 s for a paced batch, and the eviction of active zones. Both were wrong: the three failures that I logged said that the parity's target had sent no reply for about 2 s.
+
+| Cause | Fix |
+| --- | --- |
+| A gateway probed the target of a long call only if one of its checks fell between 50 and 100 ms of silence. After a late check it asked nothing for up to 2 s, and then allowed 30 ms for an answer. Repairs had the same fault | It probes at any check after 50 ms of silence, unless it has done so |
+| One failed request of over a thousand discarded all members | A step is repeated, because targets skip the records that they have |
+
+A unit test shows the first cause. That it explains the logged failures is an inference from their message, since a starved target would give the same one. The second fix covers both.
+A step is repeated for as long as the earlier steps took, which is the cost of a new output. So the limit scales with the zone size, and an output of small zones still fails at once.
+A repeated parity step waits for the copy that still runs at its target. If that has failed, it reads all rows again.
+
+## Repair against ingest
+
+These are three alternating runs on an idle machine with 32 cores, of `production_rig.py` with the options above and `--scenarios repair`. The control has three replicas and `--free-zones 22`.
+Nine targets take 2,800 appends/s and 211 MB/s of reads, which is a quarter of production's load per target.
+
+| | Three replicas | 5+2 |
+| --- | --- | --- |
+| MB/s read for the repair, beside ingest | 3,183; 3,210; 3,153 | 3,847; 3,856; 3,429 |
+| The same alone | 2,927; 3,043; 2,923 | 4,209; 4,279; 4,054 |
+| Append p99 before the loss, ms | 18.7; 18.4; 18.7 | 18.4; 18.4; 17.7 |
+| The same during the repair | 19.7; 19.5; 19.7 | 20.7; 20.2; 21.2 |
+
+Every append was served, the p99 rose by 12%, and repair kept 90% of its rate. It restores a fifth of what it reads, so a target takes four times as long as with replicas.
+
+The first runs showed a p99 of 110 to 180 ms. The rig read coded zones on the thread that also serves its appends, whereas aged zones have their own. Now both use that one.
+I also charged a destination for the whole duration of a decoded batch, because it receives k times what it writes. The loaded machine hid any effect, and these figures do not need it.
+It may matter when one empty target gets most of a repair, which was not measured.
+
 ## Not built
 
 | Idea | Reason |
@@ -73,4 +105,3 @@ and no conversion had ended after 110 s. The coded data of these runs was theref
 | Repairing several members of a segment from one read | It would save 40% of the reads after two of 12 targets are lost. Among 320 targets, only 3% of a lost target's segments also have a second given one |
 | Protecting members from the eviction of active zones | A zone takes a slot only at its first append, so waiting parity members hold none, and finished data members are the first to be evicted. The cluster on QEMU's ZNS device, with 14 slots per drive, codes its data |
 | Reading the decoder's own member without an RPC | A call to the own address stays in the process, and it is one of k reads |
-| Resuming a conversion after a failed request | Under this machine's stalls, six conversions of 1 GiB zones failed in four minutes, and each started again. It is unmeasured on a quiet one |

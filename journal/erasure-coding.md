@@ -1,6 +1,6 @@
 # Erasure coding
 
-**State: built and [independently checked](independent-check-of-coding.md), but unreachable.** `zonestore coding` still refuses every code. [What remains](#what-remains) is at the end.
+**State: enabled, and [independently checked](independent-check-of-coding.md).** [Acceptance](#acceptance) has the results and the misses.
 
 ## Problem
 
@@ -138,23 +138,24 @@ remained. It is not diagnosed further.
 | --- | --- |
 | `move_before_parity`, `zero_parity`, `repair_ignores_other_domains`, `copy_wrong_member` | 1 |
 | `repair_wrong_member_index` | 3 |
-| `decode_corrupt_input` | 9 |
+| `decode_corrupt_input` | 6, with the fault described [below](#acceptance) |
 | Releasing the pin before the moves | None of 100, probably because each commit holds a pin of its own |
 | Resetting the members after a failed commit | None of 100. It needs a directed schedule |
 | No check of the members before the moves | Not tried with seeds, whose checker counts a copy that a fault has destroyed. A scripted scenario detects it |
 | Erasing a drive on one member; counting a member twice | Not tried with seeds. Unit tests detect both |
 
-## What remains
+## Acceptance
 
 [Placement](coded-placement.md), [operation](coding-operation.md), and [GC and space](coded-gc.md) have their own entries.
+The command stayed refused after the independent check, because these conditions were open:
 
-`git apply journal/coding-switch.patch` enables the command, and adds the manual's page, the tests on real processes and ZNS, and the rig's scenarios.
-The tester advised applying it, because no run lost or misread a byte. It waits, because these conditions of acceptance do not hold yet:
+| Open condition | Outcome |
+| --- | --- |
+| Writes waited for 17 s with two targets destroyed | That cluster was [97% full](coded-gc.md#two-targets-destroyed), because of its zone size |
+| Repair against ingest, with zones of 1 GiB | [Neither starves the other](coding-operation.md#repair-against-ingest) |
+| Conversions of such zones failed and restarted | [A lost probe, and no retry](coding-operation.md#conversions-that-restarted). Both are fixed |
+| One of 200 seeds detected `decode_corrupt_input` | Bit rot had to hit a data member in the milliseconds before its parity was computed. Half of the coded runs now have a fault that strikes there, and 22 of 200 seeds detect the bug |
+| The ZNS test coded too little | The [delay of conversions](coded-gc.md#eager-or-lazy) is gone, and the test passes unchanged |
 
-- With two targets destroyed under load, writes waited up to 17 s instead of 10, on 12 targets of 128 zones with 8+2. That was on an overloaded machine, and larger targets were not tried.
-- The effect of coded repair on ingest is not measured on a quiet machine.
-- With zones of 1 GiB, six conversions failed and restarted within four minutes, probably because of that machine's stalls. A conversion cannot resume.
-- Only 1 of 200 seeds detects the planted bug `decode_corrupt_input`, instead of one within 100.
-- The cost with coding off has not been timed.
-
-The patch also needs an entry in the changelog. Its ZNS test fails, with 17 MiB coded instead of over 28, probably because it predates the conversion's delay of 30 s. Its other tests pass.
+[The manual](../docs/performance.md#erasure-coding) has the benchmark's rows. The peak misses its goal at the same data, with 0.91 of replication's instead of 1.
+At twice the data it is 0.749 for a goal of 0.75, and one of three runs had only 0.58.

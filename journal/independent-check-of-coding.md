@@ -75,7 +75,7 @@ All six planted bugs were detected, on the first build. Of 30 new seeds, 29 foun
 a member can go to only one or two of the remaining targets. The drives still had their reserves, so the controller counted neither repair nor writes as blocked, and waited for its timeout of 60 s.
 A 507 now counts as blocked writes. The same round then took 17 s to repair instead of 94 s. The test is `StaleDrivePolicyTest.ReadmitsDriveAtOnceIfWritesAreRefusedForSpace`.
 
-**Two missing targets slow the writes of a small, full cluster (open).** With 8+2 at twice the replicated data, ten of 12 targets are 86% full after the repair. Writes were then throttled, and waited for up to 17 s,
+**Two missing targets slow the writes of a small, full cluster ([explained](coded-gc.md#two-targets-destroyed)).** With 8+2 at twice the replicated data, ten of 12 targets are 86% full after the repair. Writes were then throttled, and waited for up to 17 s,
 without a 507. So the design's goal of 10 s was missed with 128 zones per target. Larger targets and a quiet machine were not tried. With 4+2 on eight targets at 78%, the data
 does not fit on six, and even a short absence of two gives 507.
 

@@ -98,6 +98,7 @@ releases it. It polls the other ranges, whose answer "no references" is permanen
 Ranges write to a bounded set of target triples, each in three failure domains. That makes GC's copies local. More triples speed up
 repair, but raise the [risk](../docs/promises.md#failure-model) from three simultaneous losses. A target's share follows its capacity and favours emptier targets. Replicas are moved
 only if turnover does not even out the fill, or at once above 90% and while writes wait for zones.
+Coded segments use a bounded number of [target sets](../src/segment/member_sets.h), and so do their repairs.
 
 A segment holds only as much as its smallest zone. If zone sizes differ, the cluster uses the size at which the most data fits: a target with smaller zones
 gets no new data, and a larger zone counts as one of that size. A segment that a drain will rewrite onto smaller zones counts in full. A target counts as having its smallest zones. When the size grows, GC merges the old segments.

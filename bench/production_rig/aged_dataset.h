@@ -21,6 +21,7 @@ struct AgedDatasetOptions {
   uint64_t vehicles_per_range = 870;
   uint64_t chunks_per_trip = 23'000;
   uint32_t zone_format_version = 2;  // Version 1 has neither offset pages nor footer hints.
+  bool has_zero_content = false;     // Only then can a synthetic drive compress parity.
 };
 
 struct AgedTrip {

@@ -86,6 +86,7 @@ int run_program(int argument_count, char** argument_values) {
   app.add_option("--active-zones", dataset.active_zone_count, "Per drive. They must be background zones");
   app.add_option("--zone-size", dataset.geometry.zone_capacity_bytes);
   app.add_option("--zone-format", dataset.zone_format_version)->check(CLI::Range(1, 2));
+  app.add_flag("--zero-content", dataset.has_zero_content, "Chunks are zeros and a stamp");
   app.add_option("--ranges", dataset.range_count)->check(CLI::Range(1, 60));
   app.add_option("--segments-per-range", dataset.segments_per_range)->check(CLI::PositiveNumber);
   app.add_option("--vehicles-per-range", dataset.vehicles_per_range)->check(CLI::PositiveNumber);

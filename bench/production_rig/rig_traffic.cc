@@ -25,7 +25,10 @@ TrackedObject track_trip(const AgedTrip& trip) {
 class RigTraffic {
  public:
   RigTraffic(EventLoop& loop, const ClientOptions& client, const AgedDataset& dataset, const TrafficOptions& options)
-      : loop_(loop), options_(options), s3_(loop, client, pool_, recorder_) {
+      : loop_(loop),
+        options_(options),
+        pool_(kChunkBytes, kChunkBytes, dataset.get_options().has_zero_content),
+        s3_(loop, client, pool_, recorder_) {
     for (uint64_t vehicle = 0; vehicle < dataset.get_vehicle_count(); ++vehicle) {
       std::vector<AgedTrip> trips = dataset.list_trips(vehicle);
       if (options.append_rate > 0) open_trips_.push_back(track_trip(trips.back()));
@@ -142,7 +145,7 @@ class RigTraffic {
   EventLoop& loop_;
   const TrafficOptions options_;
   std::mt19937_64 random_{loop_.generate_random()};
-  const ContentPool pool_{kChunkBytes, kChunkBytes};
+  const ContentPool pool_;
   Recorder recorder_{"append", 1s, nullptr};
   S3Client s3_;
   VerifyingClient client_{s3_, recorder_};

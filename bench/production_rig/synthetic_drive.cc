@@ -39,7 +39,7 @@ Duration get_transfer_time(uint64_t size, double bytes_per_second) {
 struct Enclosure {
   AgedDataset dataset;
   uint32_t target_index = 0;
-  ContentPool pool{AgedDataset::kChunkBytes, AgedDataset::kChunkBytes};
+  ContentPool pool{AgedDataset::kChunkBytes, AgedDataset::kChunkBytes, dataset.get_options().has_zero_content};
   ContentCompressor compressor{pool};
   LoopThread thread{"synthetic-drive"};
   LoopThread generator_thread{"synthetic-aged"};  // Generating a footer takes long, and must not delay appends.
@@ -63,9 +63,9 @@ class Media {
     ZoneTable table(options_.geometry);
     for (ZoneId zone_id = 0; zone_id < options_.geometry.zone_count; ++zone_id) {
       const auto file = files_.find(get_file_id(zone_id));
-      const uint64_t size = get_aged_size(zone_id) + (file == files_.end() ? 0 : file->second.get_written_bytes());
+      const uint64_t size = get_aged_size(zone_id) + (file == files_.end() ? 0 : file->second->get_written_bytes());
       const bool is_full =
-          size == options_.geometry.zone_capacity_bytes || (file != files_.end() && file->second.is_finished());
+          size == options_.geometry.zone_capacity_bytes || (file != files_.end() && file->second->is_finished());
       if (size > 0) table.set_zone(zone_id, {is_full ? ZoneState::kFull : ZoneState::kClosed, size});
     }
     return table;
@@ -76,6 +76,7 @@ class Media {
 
   void reset_zone(ZoneId zone_id) {
     files_.erase(zone_id);
+    fs::remove(directory_ / std::to_string(zone_id));  // The generator's thread may still read it.
     ZS_CHECK(std::ofstream(directory_ / std::to_string(zone_id), std::ios::trunc).good());
     get_file(zone_id);
   }
@@ -95,6 +96,15 @@ class Media {
     for (ZoneId zone_id = 0; zone_id < flags.size(); ++zone_id)
       flags[zone_id] = get_aged_size(zone_id) == options_.geometry.zone_capacity_bytes;
     return flags;
+  }
+
+  // By zone id. Any thread may read them, because they no longer change.
+  std::map<ZoneId, std::shared_ptr<const ZoneFile>> list_finished_files() const {
+    std::map<ZoneId, std::shared_ptr<const ZoneFile>> files;
+    for (const auto& [file_id, file] : files_) {
+      if (file_id < options_.geometry.zone_count && file->is_finished()) files[file_id] = file;
+    }
+    return files;
   }
 
   AgedZone make_aged_zone(ZoneId zone_id) const {
@@ -124,8 +134,8 @@ class Media {
   }
 
   ZoneFile& get_file(uint32_t file_id) {
-    if (const auto file = files_.find(file_id); file != files_.end()) return file->second;
-    return files_.try_emplace(file_id, directory_ / std::to_string(file_id), enclosure_.compressor).first->second;
+    if (const auto file = files_.find(file_id); file != files_.end()) return *file->second;
+    return *(files_[file_id] = std::make_shared<ZoneFile>(directory_ / std::to_string(file_id), enclosure_.compressor));
   }
 
   const Enclosure& enclosure_;
@@ -133,7 +143,7 @@ class Media {
   const fs::path directory_;
   const uint32_t drive_index_;
   pb::DriveIdentity identity_;
-  std::map<uint32_t, ZoneFile> files_;  // For the enclosure's thread, once the drive is open.
+  std::map<uint32_t, std::shared_ptr<ZoneFile>> files_;  // For the enclosure's thread, once the drive is open.
 };
 
 class SyntheticDrive final : public EmulatedDrive {
@@ -169,6 +179,10 @@ class SyntheticDrive final : public EmulatedDrive {
     };
     if (is_full_aged_zone_[zone_id])
       co_return co_await run_command(end_time, generate_bytes, &Enclosure::generator_thread);
+    if (const auto entry = finished_files_.find(zone_id); entry != finished_files_.end()) {
+      const auto read_file = [=, file = entry->second](const Media&) { return file->read_bytes(offset, length); };
+      co_return co_await run_command(end_time, read_file, &Enclosure::generator_thread);
+    }
     co_return co_await run_command(end_time, [=](Media& media) { return media.read_bytes(zone_id, offset, length); });
   }
 
@@ -187,6 +201,7 @@ class SyntheticDrive final : public EmulatedDrive {
 
   Task<Result<void>> reset_zone(ZoneId zone_id) override {
     is_full_aged_zone_[zone_id] = false;
+    finished_files_.erase(zone_id);
     co_await run_command(loop_.get_time() + kResetLatency, [=](Media& media) {
       media.reset_zone(zone_id);
       return Buffer();
@@ -229,6 +244,8 @@ class SyntheticDrive final : public EmulatedDrive {
   const std::shared_ptr<Media> media_;
   ZoneTable table_;
   std::vector<bool> is_full_aged_zone_ = media_->list_full_aged_zones();
+  // Like aged data, what an earlier process has coded is read without delaying appends.
+  std::map<ZoneId, std::shared_ptr<const ZoneFile>> finished_files_ = media_->list_finished_files();
   IoBufferPool buffer_pool_ = IoBufferPool::create(kBufferPoolBytes).value();
   TimePoint idle_time_;
 };

@@ -103,6 +103,7 @@ ROWS: dict[str, Row] = {
     "coded": partial(coded_rows.measure_peak, fill=0.85),
     "coded-double": partial(coded_rows.measure_peak, fill=1.7),
     **{f"coded-{name}": partial(coded_rows.measure_drive_bytes, deletion=name) for name in coded_rows.MAX_DRIVE_BYTES},
+    "coded-trip-read": coded_rows.measure_trip_reads,
     "closed-loop": partial(fleet_rows.measure_closed_loop, shape={}, options={}),  # One phase of the row main.
     "cpu": partial(fleet_rows.measure_cpu, routing="random"),  # The start of the row main.
     "cpu-owner": partial(fleet_rows.measure_cpu, routing="owner"),  # The start of the row owner-routing.

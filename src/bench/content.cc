@@ -25,19 +25,20 @@ struct Stamp {
 };
 static_assert(sizeof(Stamp) == ContentPool::kMinBlockBytes);
 
-Buffer generate_pool(uint64_t min_bytes) {
+Buffer generate_pool(uint64_t min_bytes, bool is_zero) {
   const uint64_t word_count = (min_bytes / sizeof(uint64_t)) + 1;
   Buffer pool = Buffer::allocate_aligned(word_count * sizeof(uint64_t), kSliceStrideBytes);
   std::ranges::generate(std::span(reinterpret_cast<uint64_t*>(pool.mutable_data()), word_count), std::mt19937_64());
+  if (is_zero) std::fill_n(pool.mutable_data(), pool.size(), 0);
   return pool;
 }
 
 }  // namespace
 
-ContentPool::ContentPool(uint64_t common_block_bytes, uint64_t max_block_bytes)
+ContentPool::ContentPool(uint64_t common_block_bytes, uint64_t max_block_bytes, bool is_zero)
     : common_block_bytes_(common_block_bytes),
       max_block_bytes_(std::max(common_block_bytes, max_block_bytes)),
-      pool_(generate_pool((kSliceCount * kSliceStrideBytes) + max_block_bytes_)) {
+      pool_(generate_pool((kSliceCount * kSliceStrideBytes) + max_block_bytes_, is_zero)) {
   ZS_CHECK(common_block_bytes >= kMinBlockBytes && max_block_bytes_ <= kMaxBlockBytes);
   for (uint64_t index = 0; index < kSliceCount; ++index) {
     slice_crcs_.push_back(

@@ -30,8 +30,8 @@ class ContentPool {
   static constexpr uint64_t kMinBlockBytes = 16;
   static constexpr uint64_t kMaxBlockBytes = uint64_t{64} << 20;
 
-  // The CRCs of blocks of `common_block_bytes` are computed in advance.
-  ContentPool(uint64_t common_block_bytes, uint64_t max_block_bytes);
+  // The CRCs of blocks of `common_block_bytes` are computed in advance. With `is_zero`, only the stamps differ.
+  ContentPool(uint64_t common_block_bytes, uint64_t max_block_bytes, bool is_zero = false);
 
   Payload make_payload(const Content& content, uint64_t first_block_index, uint64_t block_count = 1) const;
   // Returns whether `bytes` are the bytes of `content` at `offset`.

@@ -82,7 +82,6 @@ Task<Result<void>> finalize_upgrade(NodeEnvironment environment) {
 
 Task<Result<void>> switch_coding(NodeEnvironment environment, std::string code) {
   ZS_CO_ASSIGN(const CodingPolicy policy, parse_coding_policy(code));
-  if (!policy.is_off()) co_return make_error(ErrorCode::kNotImplemented, "this build does not support erasure coding");
   AdminClient admin(environment, /*timeout=*/30s);
   ZS_CO_TRY(co_await admin.get_status());
   // A controller of release 0.3.0 does not know the request.

@@ -22,11 +22,13 @@ from audit.s3_protocol import Store
 from audit.workload import Workload, read_back_objects, run_clients
 
 
-@pytest.mark.parametrize("replication", ["direct", "relay"])
-def test_promises_hold_while_gateways_and_targets_fail(start_cluster, tmp_path, replication):
+@pytest.mark.parametrize(("replication", "code"), [("direct", None), ("relay", None), ("relay", "2+2")])
+def test_promises_hold_while_gateways_and_targets_fail(start_cluster, tmp_path, replication, code):
     cluster = start_cluster(
         gateways=3, targets=6, drives=2, drive_size="192MiB", zone_size="1MiB", replication=replication
     )
+    if code:
+        cluster.run_command("coding", code)
     store = Store(cluster.endpoints, "audit", **cluster.credentials)
     assert Recorder(store, tmp_path).execute_request(Request("create_bucket", "")).status == 200
     locate_command = [str(BINARY), "locate", "--dir", str(cluster.directory)]
@@ -44,6 +46,9 @@ def test_promises_hold_while_gateways_and_targets_fail(start_cluster, tmp_path, 
         with crash_nodes(cluster, [gateway, *list_names(cluster, "target")[:2]]):
             wait_until_ranges_leave(cluster, gateway)
         clients.result()
+    if code:
+        wait_until(lambda: cluster.get_status()["coded_user_bytes"] > 0, "some data is coded")
+        kill_nodes(cluster, list_names(cluster, "target")[-2:])
     gateways = list_names(cluster, "gateway")
     assert sum(cluster.sum_metric(name, "zonestore_chunk_cache_hit_bytes_total") for name in gateways) > 0
     # A cached chunk would hide the loss of its replicas.
