@@ -8,6 +8,7 @@ The secret that `zonestore webhook add` printed comes from ZONESTORE_WEBHOOK_SEC
 
 import argparse
 import base64
+import contextlib
 import hmac
 import json
 import os
@@ -93,8 +94,8 @@ def list_interval(client: Any, bucket: str, first_key: str, last_key: str) -> It
                 yield entry["Key"]
 
 
-def store_interval(store: EventStore, bucket: str, first_key: str, last_key: str, sequencer: str) -> None:
-    client = boto3.client("s3")
+def store_interval(store: EventStore, client: Any, interval: list[str]) -> None:
+    bucket, first_key, last_key, sequencer = interval
     for key in list_interval(client, bucket, first_key, last_key):
         try:
             head = client.head_object(Bucket=bucket, Key=key)
@@ -111,7 +112,9 @@ def store_dropped_intervals(store: EventStore) -> None:
     while True:
         for row_id, *interval in store.execute_statement("SELECT rowid, * FROM dropped"):
             try:
-                store_interval(store, *interval)
+                client = boto3.client("s3")
+                with contextlib.suppress(client.exceptions.NoSuchBucket):
+                    store_interval(store, client, interval)
                 store.execute_statement("DELETE FROM dropped WHERE rowid = ?", row_id)
             except (BotoCoreError, ClientError) as error:
                 print(f"cannot list the keys of dropped events: {error}", file=sys.stderr)

@@ -330,7 +330,7 @@ void add_bucket_command(CLI::App& app) {
   CLI::App* set = add_admin_command(
       bucket, "set", "Change settings of a bucket",
       [options](NodeEnvironment environment, const Settings&, const CLI::App&) {
-        if (options->keep_deleted.empty() && options->close_after.empty() && options->max_event_backlog_count == 0)
+        if (options->keep_deleted.empty() && options->close_after.empty() && options->max_event_backlog.empty())
           throw CLI::RequiredError("--keep-deleted, --close-after or --max-event-backlog");
         return set_bucket_options(environment, *options);
       });
@@ -342,9 +342,8 @@ void add_bucket_command(CLI::App& app) {
                   "Close each trip that has had no append for this long, such as 1h. 0s turns it off")
       ->type_name("DURATION");
   set->add_option(
-         "--max-event-backlog", options->max_event_backlog_count,
+         "--max-event-backlog", options->max_event_backlog,
          fmt::format("Keep up to this many undelivered events per webhook (default: {})", kDefaultMaxBacklogCount))
-      ->check(CLI::Range(int64_t{1}, int64_t{1'000'000'000'000}))
       ->type_name("COUNT");
 }
 
@@ -359,9 +358,12 @@ void add_webhook_commands(CLI::App& app) {
   add->add_option("url", options->url)->required();
   add->add_option("--ca-file", options->ca_file, "The authorities that verify the server (default: the system's)")
       ->type_name("FILE");
+  add->add_flag("--system-ca", options->uses_system_ca, "With --replace: forget the earlier --ca-file")
+      ->excludes("--ca-file");
   add->add_option("--secret-file", options->secret_file, "Holds the secret, whsec_BASE64 (default: a random one)")
       ->type_name("FILE");
-  add->add_flag("--replace", options->replaces_webhook, "Change an existing webhook. It keeps its backlog and secret");
+  add->add_flag("--replace", options->replaces_webhook,
+                "Change an existing webhook. It keeps its backlog, and by default its secret and authorities");
   CLI::App* list = add_admin_command(webhook, "list", "List the webhooks",
                                      [](NodeEnvironment environment, const Settings&, const CLI::App& command) {
                                        return print_webhooks(environment, prints_json(command));

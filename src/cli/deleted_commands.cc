@@ -9,6 +9,7 @@
 #include "cli/bucket_command.h"
 #include "cli/duration.h"
 #include "cli/gateway_call.h"
+#include "http/tokens.h"
 #include "protocol/kept_object_methods.h"
 #include "s3/s3_request.h"
 #include "s3/timestamp.h"
@@ -142,9 +143,14 @@ Task<Result<void>> set_bucket_options(NodeEnvironment environment, BucketOptions
     effects.push_back(duration_ms == 0 ? "leaves idle trips open"
                                        : "closes each trip that has had no append for " + options.close_after);
   }
-  if (options.max_event_backlog_count > 0) {
-    request.set_max_event_backlog_count(options.max_event_backlog_count);
-    effects.push_back(fmt::format("keeps up to {} undelivered events per webhook", options.max_event_backlog_count));
+  if (!options.max_event_backlog.empty()) {
+    const uint64_t event_count = parse_integer<uint64_t>(options.max_event_backlog).value_or(0);
+    if (event_count == 0) {
+      co_return make_error(ErrorCode::kInvalidArgument, "--max-event-backlog {}: expected a positive decimal number",
+                           quote_text(options.max_event_backlog));
+    }
+    request.set_max_event_backlog_count(event_count);
+    effects.push_back(fmt::format("keeps up to {} undelivered events per webhook", event_count));
   }
   ZS_CO_TRY(co_await check_bucket_command(environment, options.bucket, Feature::kEvents));
   ZS_CO_TRY(co_await call_any_gateway(environment, kSetBucket, request));

@@ -19,12 +19,12 @@ Task<Result<void>> restore_kept_object(NodeEnvironment environment, std::string 
                                        bool replaces_object);
 Task<Result<void>> purge_kept_objects(NodeEnvironment environment, KeptSelection selection);
 
-// An empty or zero member leaves its setting unchanged. Durations are text such as 90s or 7d.
+// An empty member leaves its setting unchanged. Durations are text such as 90s or 7d.
 struct BucketOptions {
   std::string bucket;
   std::string keep_deleted;
   std::string close_after;
-  uint64_t max_event_backlog_count = 0;
+  std::string max_event_backlog;
 };
 
 Task<Result<void>> set_bucket_options(NodeEnvironment environment, BucketOptions options);

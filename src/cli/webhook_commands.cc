@@ -60,9 +60,12 @@ Task<Result<void>> add_webhook(NodeEnvironment environment, WebhookOptions optio
   pb::AddWebhookRequest request;
   request.set_replaces_webhook(options.replaces_webhook);
   request.set_keeps_secret(options.secret_file.empty());
+  request.set_keeps_ca_certificates(options.ca_file.empty() && !options.uses_system_ca &&
+                                    options.url.starts_with("https:"));
   pb::Webhook& webhook = *request.mutable_webhook();
   webhook.set_name(options.name);
   webhook.set_url(options.url);
+  webhook.set_id(static_cast<uint32_t>(environment.runtime.generate_random()));
   ZS_CO_ASSIGN(*webhook.mutable_secret(), make_secret(options));
   if (!options.ca_file.empty()) {
     ZS_CO_ASSIGN(*webhook.mutable_ca_certificates(), read_option_file("--ca-file", options.ca_file));

@@ -12,6 +12,7 @@ struct WebhookOptions {
   std::string ca_file;
   std::string secret_file;  // Without it, the secret is generated, or kept from the replaced webhook.
   bool replaces_webhook = false;
+  bool uses_system_ca = false;  // Even if the replaced webhook has other authorities.
 };
 
 Task<Result<void>> add_webhook(NodeEnvironment environment, WebhookOptions options, bool as_json);

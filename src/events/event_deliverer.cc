@@ -47,8 +47,8 @@ Task<> EventDeliverer::deliver_queue(EventBacklog::QueueId id, EventQueue& queue
     const bool was_limited = batch.elements.size() < queue.get_event_count();
     if (const Result<void> sent = co_await send_batch(id, batch); !sent) {
       if (delivery.error.empty()) {
-        log_warning("cannot deliver the events of bucket={} to webhook={}: {}", batch.bucket_name, id.second,
-                    sent.error().message);
+        log_warning("cannot deliver the events of bucket={} to webhook={}: {}", batch.bucket_name,
+                    get_webhook_name(id.second), sent.error().message);
       }
       get_counter("zonestore_event_delivery_failures_total", "Batches of events that were not acknowledged.")
           .Increment();
@@ -130,7 +130,7 @@ void EventDeliverer::fill_report(pb::RangeReport& report) const {
     pb::EventBacklog& backlog = *report.add_event_backlogs();
     backlog.set_bucket_id(id.first);
     backlog.set_bucket_name(policy.bucket_name());
-    backlog.set_webhook(id.second);
+    backlog.set_webhook(std::string(get_webhook_name(id.second)));
     backlog.set_event_count(queue.get_event_count());
     backlog.set_max_event_count(get_max_backlog_count(policy.events()));
     backlog.set_age_ms(std::max<int64_t>(runtime_.get_max_unix_time_ms() - oldest_ms, 0));

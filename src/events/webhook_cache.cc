@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "events/webhook_reference.h"
+
 namespace zonestore {
 namespace {
 
@@ -11,13 +13,13 @@ constexpr Duration kMaxRefreshWait = 250ms;
 
 }  // namespace
 
-Task<Result<pb::Webhook>> WebhookCache::find_webhook(std::string name) {
+Task<Result<pb::Webhook>> WebhookCache::find_webhook(std::string reference) {
   const TimePoint start_time = runtime_.get_time();
-  if (start_time >= expiry_time_ || !find_cached_webhook(name)) {
+  if (start_time >= expiry_time_ || !find_cached_webhook(reference)) {
     const uint64_t request_count = ++request_count_;
     changed_.notify_all();
     while (answered_request_count_ < request_count) {
-      if (!find_cached_webhook(name)) {
+      if (!find_cached_webhook(reference)) {
         co_await changed_.wait();
       } else if (runtime_.get_time() < start_time + kMaxRefreshWait) {
         co_await changed_.wait_until(runtime_, start_time + kMaxRefreshWait);
@@ -27,10 +29,10 @@ Task<Result<pb::Webhook>> WebhookCache::find_webhook(std::string name) {
       }
     }
   }
-  if (std::optional<pb::Webhook> webhook = find_cached_webhook(name)) co_return *std::move(webhook);
+  if (std::optional<pb::Webhook> webhook = find_cached_webhook(reference)) co_return *std::move(webhook);
   if (!read_status_)
     co_return make_error(ErrorCode::kUnavailable, "cannot read the webhooks: {}", read_status_.error().message);
-  co_return make_error(ErrorCode::kNotFound, "webhook={} does not exist", name);
+  co_return make_error(ErrorCode::kNotFound, "webhook={} was removed", get_webhook_name(reference));
 }
 
 Task<> WebhookCache::serve_reads(std::function<Task<Result<pb::WebhookList>>()> read_webhooks) {
@@ -47,8 +49,8 @@ Task<> WebhookCache::serve_reads(std::function<Task<Result<pb::WebhookList>>()> 
   }
 }
 
-std::optional<pb::Webhook> WebhookCache::find_cached_webhook(const std::string& name) const {
-  const auto webhook = std::ranges::find(webhooks_.webhooks(), name, &pb::Webhook::name);
+std::optional<pb::Webhook> WebhookCache::find_cached_webhook(const std::string& reference) const {
+  const auto webhook = std::ranges::find(webhooks_.webhooks(), reference, make_webhook_reference);
   return webhook == webhooks_.webhooks().end() ? std::nullopt : std::optional(*webhook);
 }
 

@@ -17,12 +17,12 @@ class WebhookCache {
 
   // The result may be a second old, or older while reads fail.
   // Errors: kNotFound, only from a read that started after the call; kUnavailable.
-  Task<Result<pb::Webhook>> find_webhook(std::string name);
+  Task<Result<pb::Webhook>> find_webhook(std::string reference);
   // The reads are calls of `read_webhooks` in this task. Never ends.
   Task<> serve_reads(std::function<Task<Result<pb::WebhookList>>()> read_webhooks);
 
  private:
-  std::optional<pb::Webhook> find_cached_webhook(const std::string& name) const;
+  std::optional<pb::Webhook> find_cached_webhook(const std::string& reference) const;
 
   Runtime& runtime_;
   pb::WebhookList webhooks_;

@@ -71,9 +71,14 @@ Task<Result<void>> BucketManager::update_bucket(std::string name, std::function<
   ZS_CO_ASSIGN(const auto current, co_await catalog_.load_bucket(name, /*is_hint=*/true));
   pb::BucketSettings settings = current->settings();
   modify(settings);
-  if (!std::ranges::equal(settings.events().rules(), current->settings().events().rules(), {},
-                          &pb::NotificationRule::webhook, &pb::NotificationRule::webhook))
-    ZS_CO_TRY(co_await webhooks_.check_rules(settings.events()));
+  if (has_unresolved_rules(settings)) {
+    ZS_CO_ASSIGN(pb::WebhookList webhooks, co_await webhooks_.list_webhooks());
+    ZS_CO_TRY(resolve_rules(webhooks, settings));
+    modify = [set_rules = std::move(modify), webhooks = std::move(webhooks)](pb::BucketSettings& changed) {
+      set_rules(changed);
+      std::ignore = resolve_rules(webhooks, changed);  // They are the rules that it has just resolved.
+    };
+  }
   std::optional<uint64_t> max_lifecycle_bytes;
   if (settings.ByteSizeLong() > current->settings().ByteSizeLong()) {
     const Result<void> admitted = co_await admit_definition(current->bucket_id(), settings.ByteSizeLong());

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/events.h"
+#include "events/webhook_reference.h"
 #include "protocol/webhook_methods.h"
 
 namespace zonestore {
@@ -11,7 +11,27 @@ namespace {
 constexpr const char* kRecordName = "webhooks";
 constexpr size_t kMaxListBytes = size_t{32} << 10;
 
+bool is_unresolved(const pb::NotificationRule& rule) { return !rule.webhook().contains(kWebhookIdSeparator); }
+
 }  // namespace
+
+bool has_unresolved_rules(const pb::BucketSettings& settings) {
+  return std::ranges::any_of(settings.events().rules(), is_unresolved);
+}
+
+Result<void> resolve_rules(const pb::WebhookList& list, pb::BucketSettings& settings) {
+  if (!has_unresolved_rules(settings)) return {};
+  for (pb::NotificationRule& rule : *settings.mutable_events()->mutable_rules()) {
+    const auto webhook = std::ranges::find(list.webhooks(), rule.webhook(), &pb::Webhook::name);
+    if (webhook == list.webhooks().end()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "webhook={} does not exist; an administrator adds it with `zonestore webhook add`",
+                        rule.webhook());
+    }
+    rule.set_webhook(make_webhook_reference(*webhook));
+  }
+  return {};
+}
 
 void WebhookRegistry::register_handlers(RpcDispatcher& dispatcher) {
   dispatcher.register_handler(kAddWebhook,
@@ -63,6 +83,8 @@ Task<Result<pb::Webhook>> WebhookRegistry::add_webhook(pb::AddWebhookRequest req
     if (!request.replaces_webhook() && existing->SerializeAsString() != added.SerializeAsString())
       return make_error(ErrorCode::kAlreadyExists, "webhook={} already exists; --replace changes it", added.name());
     if (request.keeps_secret()) added.set_secret(existing->secret());
+    if (request.keeps_ca_certificates()) added.set_ca_certificates(existing->ca_certificates());
+    added.set_id(existing->id());
     *existing = added;
     return {};
   }));
@@ -72,7 +94,8 @@ Task<Result<pb::Webhook>> WebhookRegistry::add_webhook(pb::AddWebhookRequest req
 Task<Result<pb::RemoveWebhookResponse>> WebhookRegistry::remove_webhook(std::string name) {
   ZS_CO_ASSIGN(const BucketCatalog::BucketList buckets, co_await catalog_.load_all_buckets());
   for (const BucketCatalog::BucketPointer& bucket : buckets) {
-    if (!uses_webhook(bucket->settings().events(), name)) continue;
+    const auto names_webhook = [&](const auto& rule) { return get_webhook_name(rule.webhook()) == name; };
+    if (std::ranges::none_of(bucket->settings().events().rules(), names_webhook)) continue;
     co_return make_error(ErrorCode::kPermissionDenied,
                          "bucket={} sends events to webhook={}; change its notification configuration first",
                          bucket->name(), name);
@@ -83,18 +106,6 @@ Task<Result<pb::RemoveWebhookResponse>> WebhookRegistry::remove_webhook(std::str
     if (existing != webhooks.end()) webhooks.erase(existing);
     return {};
   }));
-  co_return {};
-}
-
-Task<Result<void>> WebhookRegistry::check_rules(const pb::EventSettings& settings) {
-  if (settings.rules().empty()) co_return {};
-  ZS_CO_ASSIGN(const pb::WebhookList list, co_await list_webhooks());
-  for (const pb::NotificationRule& rule : settings.rules()) {
-    if (std::ranges::count(list.webhooks(), rule.webhook(), &pb::Webhook::name) > 0) continue;
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "webhook={} does not exist; an administrator adds it with `zonestore webhook add`",
-                         rule.webhook());
-  }
   co_return {};
 }
 

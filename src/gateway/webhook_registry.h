@@ -9,6 +9,11 @@
 
 namespace zonestore {
 
+// A client's rule names its webhook, and a stored one refers to it. See kWebhookIdSeparator.
+bool has_unresolved_rules(const pb::BucketSettings& settings);
+// Errors: kInvalidArgument if a rule names a webhook that does not exist.
+Result<void> resolve_rules(const pb::WebhookList& list, pb::BucketSettings& settings);
+
 // Stores the webhooks in one system record, so that they survive the loss of etcd. Every change is idempotent.
 // Errors: kNotImplemented before Feature::kEvents.
 class WebhookRegistry {
@@ -22,8 +27,6 @@ class WebhookRegistry {
   Task<Result<pb::Webhook>> add_webhook(pb::AddWebhookRequest request);
   // Succeeds for a missing webhook. Errors: kPermissionDenied if a bucket's rule names it.
   Task<Result<pb::RemoveWebhookResponse>> remove_webhook(std::string name);
-  // Errors: kInvalidArgument if a rule names a webhook that does not exist.
-  Task<Result<void>> check_rules(const pb::EventSettings& settings);
 
  private:
   struct StoredList {

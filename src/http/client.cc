@@ -75,7 +75,8 @@ class HttpClientImpl final : public HttpClient {
 
  private:
   bool is_connection_idle() const {
-    return reader_ && keep_alive_ && unsent_bytes_ == 0 && reader_->is_body_complete();
+    // Further input would be taken for the response to the next request.
+    return reader_ && keep_alive_ && unsent_bytes_ == 0 && reader_->is_body_complete() && !reader_->has_input();
   }
 
   Task<Result<void>> open_connection() {

@@ -89,7 +89,8 @@ class HeadParser {
   bool parse_status_line() {
     if (!parse_version() || !skip_prefix(" ")) return false;
     const std::optional<uint16_t> status = parse_integer<uint16_t>(take_prefix(3));
-    if (!status || !skip_prefix(" ")) return false;
+    // Some servers omit the space together with the reason.
+    if (!status || !(skip_prefix(" ") || text_.starts_with(kLineEnd))) return false;
     head_.status = *status;
     take_until(kMatchControlByte);
     return skip_prefix(kLineEnd);

@@ -73,10 +73,13 @@ Task<Result<void>> IdleTripCloser::close_idle_trips(uint64_t bucket_id) {
   const std::string start_key = make_index_key(bucket_id, "");
   pb::KeyInterval interval =
       intersect_intervals(make_interval(start_key, get_prefix_end(start_key)), range_.get_root().interval());
+  // A write that the scan misses is dated after its start, or shortly before it.
+  int64_t min_modified_ms = runtime_.get_min_unix_time_ms();
   while (true) {
     const int64_t close_after_ms = range_.get_bucket_policy(bucket_id).events().close_after_ms();
     const std::optional<int64_t> cutoff_ms = range_.get_writable_time().find_cutoff_ms(close_after_ms);
-    if (close_after_ms == 0 || !cutoff_ms) co_return {};
+    if (close_after_ms == 0 || !cutoff_ms || *cutoff_ms < min_modified_times_ms_[bucket_id]) co_return {};
+    ZS_PROBE("lifecycle.trips_scanned");
     TaskScope scope;
     std::optional<std::string> next_key;
     size_t object_count = 0;
@@ -84,8 +87,11 @@ Task<Result<void>> IdleTripCloser::close_idle_trips(uint64_t bucket_id) {
     const auto visit_object = [&](std::string_view key, const pb::ObjectInfo& object) {
       if (++object_count > kObjectsPerStep) {
         next_key = key;
-      } else if (object.is_appended() && !object.is_final() && object.modified_ms() <= *cutoff_ms) {
-        scope.spawn(close_trip(std::string(key), object));
+      } else if (object.is_appended() && !object.is_final()) {
+        scope.spawn([&, trip_key = std::string(key), object]() -> Task<> {
+          if (object.modified_ms() > *cutoff_ms || !co_await close_trip(trip_key, object))
+            min_modified_ms = std::min(min_modified_ms, object.modified_ms());
+        });
       }
       return !next_key;
     };
@@ -94,14 +100,16 @@ Task<Result<void>> IdleTripCloser::close_idle_trips(uint64_t bucket_id) {
       return !next_key;
     }));
     co_await scope.join_tasks();
-    if (!next_key) co_return {};
+    if (!next_key) break;
     interval.set_start(*next_key);
     co_await runtime_.sleep_for(kStepInterval);
   }
+  min_modified_times_ms_[bucket_id] = min_modified_ms;
+  co_return {};
 }
 
 // It is the empty final append that the vehicle would have sent. Any change that commits first cancels it.
-Task<> IdleTripCloser::close_trip(std::string key, pb::ObjectInfo object) {
+Task<bool> IdleTripCloser::close_trip(std::string key, pb::ObjectInfo object) {
   WriteRequest write;
   write.key = std::move(key);
   write.bucket_generation = UINT64_MAX;  // A bucket with an object cannot be deleted, even if it is closed.
@@ -117,11 +125,12 @@ Task<> IdleTripCloser::close_trip(std::string key, pb::ObjectInfo object) {
   RangeOperation operation(call);
   range_.start_operation(operation);
   co_await operation;
-  if (!operation.get_status() || response.is_possible_retry) co_return;
+  if (!operation.get_status() || response.is_possible_retry) co_return false;
   ZS_PROBE("lifecycle.idle_trip_closed");
   log_info("idle trip closed: size={} bucket={} key={}", write.append_offset,
            range_.get_bucket_policy(get_bucket_id(write.key)).bucket_name(), get_object_key(write.key));
   get_counter("zonestore_idle_trips_closed_total", "Trips that --close-after has closed.").Increment();
+  co_return true;
 }
 
 }  // namespace zonestore

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "lifecycle/lifecycle_config.h"
@@ -23,11 +24,14 @@ class IdleTripCloser {
   Task<> track_writable_time();
   Task<bool> probe_admission();
   Task<Result<void>> close_idle_trips(uint64_t bucket_id);
-  Task<> close_trip(std::string key, pb::ObjectInfo object);
+  // Returns false if the trip may still be open.
+  Task<bool> close_trip(std::string key, pb::ObjectInfo object);
 
   Runtime& runtime_;
   const LifecycleConfig& config_;
   Range& range_;
+  // By bucket id: no open trip was last appended to before this time, so an earlier cutoff needs no scan.
+  std::map<uint64_t, int64_t> min_modified_times_ms_;
 };
 
 }  // namespace zonestore

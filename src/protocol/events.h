@@ -13,6 +13,8 @@ namespace zonestore {
 // A week at 33 events per second.
 inline constexpr uint64_t kDefaultMaxBacklogCount = 20'000'000;
 inline constexpr size_t kMaxWebhookNameSize = 64;
+// Stored rules and events refer to a webhook as NAME/ID, so that a later one of the same name gets none of its backlog.
+inline constexpr char kWebhookIdSeparator = '/';
 // One mutation can create an object and close it.
 inline constexpr uint64_t kMaxEventsPerMutation = 2;
 
@@ -33,8 +35,12 @@ inline const pb::NotificationRule* find_notification_rule(const pb::EventSetting
   return nullptr;
 }
 
-inline bool uses_webhook(const pb::EventSettings& settings, std::string_view webhook) {
-  return std::ranges::any_of(settings.rules(), [&](const auto& rule) { return rule.webhook() == webhook; });
+inline std::string_view get_webhook_name(std::string_view reference) {
+  return reference.substr(0, reference.find(kWebhookIdSeparator));
+}
+
+inline bool uses_webhook(const pb::EventSettings& settings, std::string_view reference) {
+  return std::ranges::any_of(settings.rules(), [&](const auto& rule) { return rule.webhook() == reference; });
 }
 
 inline uint64_t get_max_backlog_count(const pb::EventSettings& settings) {
@@ -42,6 +48,8 @@ inline uint64_t get_max_backlog_count(const pb::EventSettings& settings) {
 }
 
 // Each webhook has its own backlog of a bucket, so that one which is down does not affect the others.
-inline uint64_t make_backlog_id(uint64_t bucket_id, std::string_view webhook) { return bucket_id ^ KeyHash()(webhook); }
+inline uint64_t make_backlog_id(uint64_t bucket_id, std::string_view webhook) {
+  return bucket_id ^ KeyHash()(get_webhook_name(webhook));
+}
 
 }  // namespace zonestore

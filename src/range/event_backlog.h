@@ -43,7 +43,7 @@ struct EventQueue {
 // The queues repeat the index's entries, so that a delivery needs no scan. See journal/events.md.
 class EventBacklog {
  public:
-  using QueueId = std::pair<uint64_t, std::string>;  // A bucket id and a webhook's name.
+  using QueueId = std::pair<uint64_t, std::string>;  // A bucket id and a reference to a webhook.
 
   explicit EventBacklog(ObjectIndex& index) : index_(index) {}
 

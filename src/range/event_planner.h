@@ -9,7 +9,7 @@
 namespace zonestore {
 
 // An upper bound of what the events of one mutation add to its last record.
-inline constexpr size_t kMaxEventMetadataBytes = 320;
+inline constexpr size_t kMaxEventMetadataBytes = 352;
 
 // Adds the events of a mutation to its own last record, so that both commit together.
 class EventPlanner {

@@ -206,9 +206,25 @@ def test_removal_of_a_webhook_discards_its_backlog(shared_cluster, s3, bucket, s
     s3.put_object(Bucket=bucket, Key="a")
     wait_until(lambda: "status=302" in (get_backlog(shared_cluster, subscriber)["error"] or ""), "the delivery fails")
     put_rules(s3, bucket)
+    time.sleep(2)  # The next attempt then follows both commands.
     shared_cluster.run_command("webhook", "remove", subscriber.name)
-    wait_until(lambda: get_backlog(shared_cluster, subscriber)["event_count"] == 0, "the backlog is empty")
     assert subscriber.name not in shared_cluster.run_command("webhook", "list")
+    subscriber.register(shared_cluster)
+    subscriber.status = HTTPStatus.OK
+    wait_until(lambda: get_backlog(shared_cluster, subscriber)["event_count"] == 0, "the backlog is empty")
+    assert subscriber.records == []
+
+
+def test_surplus_response_acknowledges_no_later_batch(shared_cluster, s3, bucket, subscriber):
+    subscriber.raw_response = 2 * b"HTTP/1.1 200\r\nContent-Length: 0\r\n\r\n"
+    s3.put_object(Bucket=bucket, Key="a")
+    subscriber.wait_for_events(1)
+    subscriber.status = HTTPStatus.INTERNAL_SERVER_ERROR
+    s3.put_object(Bucket=bucket, Key="b")
+    wait_until(lambda: "status=500" in (get_backlog(shared_cluster, subscriber)["error"] or ""), "the delivery fails")
+    subscriber.status = HTTPStatus.OK
+    subscriber.wait_for_events(2)
+    assert [get_key(record) for record in subscriber.records] == ["a", "b"]
 
 
 def test_https_receiver_needs_a_trusted_certificate_for_its_name(shared_cluster, s3, bucket, tmp_path):
@@ -233,7 +249,7 @@ def test_https_receiver_needs_a_trusted_certificate_for_its_name(shared_cluster,
         )
         wait_for_error("mismatch")
         assert receiver.records == []
-        receiver.register(shared_cluster, *options)
+        receiver.register(shared_cluster, "--replace")
         assert receiver.secret == secret
         assert receiver.wait_for_events(1) == [("ObjectCreated:Put", "a")]
 
@@ -243,7 +259,7 @@ def test_backlog_and_webhook_survive_a_failover_and_a_rebuild(start_cluster, rec
     cluster = start_cluster(gateways=2, targets=3, drives=1, drive_size="256MiB")
     client = subscribe_new_bucket(cluster, receiver)
     receiver.status = HTTPStatus.INTERNAL_SERVER_ERROR
-    cluster.run_command("bucket", "set", "trips", "--max-event-backlog", 50)
+    cluster.run_command("bucket", "set", "trips", "--max-event-backlog", "050")
     keys = [f"trip-{index:02}" for index in range(60)]
     for key in keys[:40]:
         client.put_object(Bucket="trips", Key=key)

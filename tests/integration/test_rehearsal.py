@@ -18,6 +18,7 @@ from support.ports import is_listening, reserve_port_block
 from support.process import BINARY, run_command, run_daemon, wait_until
 from support.s3 import list_keys, read_object
 from support.stored_cluster import BUCKET
+from support.webhook import Receiver, make_rule, put_rules, run_receiver
 
 SHAPE = {"gateways": 1, "targets": 3, "drives": 1, "drive_size": "32MiB", "zone_size": "512KiB"}
 FRAME_PREFIX = struct.Struct("<BBHQQIIIII")  # As in rpc/frame.h, without the final checksum.
@@ -170,6 +171,27 @@ def test_rebuild_refuses_the_drives_of_a_declared_rehearsal(live, tmp_path):
         rehearsal.start(empty_etcd=True)
         with pytest.raises(AssertionError, match="are copies that have served in rehearsal=drill"):
             rehearsal.run_command("rebuild", "--ignore-missing-targets", "--accept-old-drives")
+
+
+def test_rehearsal_delivers_no_event_to_the_live_receiver(live, tmp_path):
+    with reserve_port_block() as base_port, contextlib.ExitStack() as stack:
+        receiver = stack.enter_context(run_receiver(Receiver()))
+        receiver.register(live)
+        put_rules(connect_client(live), BUCKET, make_rule(receiver.name))
+        rehearsal = copy_cluster(live, tmp_path / "rehearsal", base_port, is_declared=True)
+        stack.callback(rehearsal.delete_data)
+        stack.callback(rehearsal.stop)
+        rehearsal.start(empty_etcd=True)
+        rehearsal.run_command("rebuild")
+        rehearsal.run_command("key", "enable", live.credentials["access_key_id"])
+        wait_until_healthy(rehearsal)
+        connect_client(rehearsal).delete_object(Bucket=BUCKET, Key="object")
+
+        def has_held_event():
+            return any(backlog["age_seconds"] > 1 for backlog in rehearsal.get_status()["event_backlogs"])
+
+        wait_until(lambda: receiver.records or has_held_event(), "the event is a second old")
+        assert receiver.records == []
 
 
 def compute_crc32c(data):

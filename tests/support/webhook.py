@@ -47,6 +47,7 @@ class Receiver(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}/events?source=test"
         self.secret = ""
         self.status = HTTPStatus.OK
+        self.raw_response = b""  # If it is set, it replaces that of status 200.
         self.records: list[JsonObject] = []
 
     def register(self, cluster: Cluster, *options: object) -> None:
@@ -83,6 +84,9 @@ class RequestHandler(BaseHTTPRequestHandler):
         status = self.server.status if is_signed and self.path == "/events?source=test" else HTTPStatus.UNAUTHORIZED
         if status == HTTPStatus.OK:
             self.server.add_records(json.loads(body)["Records"])
+            if self.server.raw_response:
+                self.wfile.write(self.server.raw_response)
+                return
         self.send_response_only(status)
         self.send_header("Content-Length", "0")
         self.end_headers()

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/events.h"
+#include "runtime/computation.h"
 #include "s3/auth/sha256.h"
 #include "s3/events/event_document.h"
 #include "s3/text.h"
@@ -70,22 +71,25 @@ Result<void> validate_webhook(const pb::Webhook& webhook) {
   return {};
 }
 
-Result<std::shared_ptr<WebhookClient::Destination>> WebhookClient::get_destination(const pb::Webhook& webhook) {
+Task<Result<std::shared_ptr<WebhookClient::Destination>>> WebhookClient::get_destination(const pb::Webhook& webhook) {
   std::shared_ptr<Destination>& destination = destinations_[webhook.name()];
   if (destination && destination->url == webhook.url() && destination->ca_certificates == webhook.ca_certificates())
-    return destination;
-  ZS_ASSIGN(WebhookUrl url, parse_webhook_url(webhook.url()));
+    co_return destination;
+  ZS_CO_ASSIGN(WebhookUrl url, parse_webhook_url(webhook.url()));
   HttpClientOptions options{.address = url.endpoint.address};
   if (url.endpoint.is_https) {
-    ZS_ASSIGN(options.tls, create_tls_context(webhook));
+    // Parsing the system's trust store would delay the thread's appends.
+    const auto context = std::make_shared<Result<std::shared_ptr<TlsContext>>>();
+    co_await run_computation(loop_, [context, webhook] { *context = create_tls_context(webhook); });
+    ZS_CO_ASSIGN(options.tls, *context);
   }
   destination = std::make_shared<Destination>(webhook.url(), webhook.ca_certificates(), std::move(url.target),
                                               std::move(options));
-  return destination;
+  co_return destination;
 }
 
 Task<Result<void>> WebhookClient::send_batch(const pb::Webhook& webhook, const EventBatch& batch) {
-  ZS_CO_ASSIGN(const std::shared_ptr<Destination> destination, get_destination(webhook));
+  ZS_CO_ASSIGN(const std::shared_ptr<Destination> destination, co_await get_destination(webhook));
   ZS_CO_ASSIGN(const std::string key, decode_secret(webhook.secret()));
   const std::string body = format_event_document(batch);
   // The batch may differ in the next attempt, so the id does too.

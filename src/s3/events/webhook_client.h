@@ -34,7 +34,7 @@ class WebhookClient final : public EventSender {
     std::vector<std::unique_ptr<HttpClient>> idle_clients;
   };
 
-  Result<std::shared_ptr<Destination>> get_destination(const pb::Webhook& webhook);
+  Task<Result<std::shared_ptr<Destination>>> get_destination(const pb::Webhook& webhook);
 
   EventLoop& loop_;
   std::map<std::string, std::shared_ptr<Destination>> destinations_;  // By the webhook's name.

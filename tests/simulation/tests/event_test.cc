@@ -120,6 +120,19 @@ TEST_F(IdleTripTest, EachAppendRestartsTheTimeout) {
   expect_closing_after(kCloseAfter);
 }
 
+TEST_F(IdleTripTest, ActiveTripCausesOneScanPerTimeout) {
+  int scan_count = 0;
+  simulator.on_probe = [&](Process&, std::string_view name) {
+    scan_count += name == "lifecycle.trips_scanned" ? 1 : 0;
+  };
+  for (int count = 0; count < 100; ++count) {
+    simulator.run_for(kCloseAfter / 20);
+    append_chunks(1);
+  }
+  simulator.on_probe = nullptr;
+  EXPECT_THAT(scan_count, testing::AllOf(testing::Ge(4), testing::Le(6 * cluster.read_roots().size())));
+}
+
 TEST_F(IdleTripTest, OutageOfATargetDoesNotCount) {
   simulator.run_for(kCloseAfter / 2);
   Node& target = *cluster.get_nodes(Role::kTarget).front();
