@@ -52,7 +52,8 @@ class Allowance {
   // Until is_acknowledged_: the total of all ranges, including this one's previous owner, plus what was admitted since.
   uint64_t ledger_bytes_ = 0;
   uint64_t blind_bytes_ = 0;
-  TimePoint blind_start_time_;
+  TimePoint start_time_;
+  bool may_write_blind_ = false;
   // A write that exceeds the allowance is reported before it is admitted. This is the charge that includes it.
   uint64_t reserved_level_bytes_ = 0;
   TimePoint reservation_end_time_;

@@ -78,8 +78,14 @@ TEST_F(AllowanceTest, NewOwnerStaysWithinItsPredecessorsTotal) {
 TEST_F(AllowanceTest, NewOwnerWithoutATotalGetsOneAllowanceAfterADelay) {
   set_total(0, /*is_complete=*/false);
   EXPECT_EQ(allowance.admit_growth(1, std::nullopt, kStart), kAwaitLedger);
-  EXPECT_EQ(allowance.admit_growth(kAllowanceBytes, std::nullopt, kStart + 1s), kAdmit);
+  EXPECT_EQ(allowance.admit_growth(kAllowanceBytes, std::nullopt, kStart + 200ms), kAdmit);
   EXPECT_EQ(allowance.admit_growth(1, std::nullopt, kStart + 24h), kAwaitLedger);
+}
+
+TEST_F(AllowanceTest, RangeThatHasCountedWaitsLongerForTheOthers) {
+  set_total(0, /*is_complete=*/false);
+  EXPECT_EQ(allowance.admit_growth(1, 0, kStart + 900ms), kAwaitLedger);
+  EXPECT_EQ(allowance.admit_growth(1, 0, kStart + 1s), kAdmit);
 }
 
 TEST(AllowanceSizeTest, IsOnePercentOfTheQuotaUpTo256MiB) {
