@@ -16,7 +16,7 @@ namespace {
 
 using Poll = pb::PollQuotaRangesRequest;
 
-// After a change, each range gets all of its rules in one message, and a small cluster has one range.
+// A new owner gets all rules of its range in one message, and a small cluster has one range.
 constexpr size_t kMaxQuotaCount = 20'000;
 constexpr Duration kForwardTimeout = 14s;
 constexpr Duration kMaintenanceInterval = 10s;

@@ -61,12 +61,19 @@ std::optional<std::string> QuotaLedger::find_overlap(std::string_view index_pref
 
 void QuotaLedger::set_quota(const std::string& index_prefix, uint64_t max_bytes) {
   quotas_.try_emplace(index_prefix, Quota{.charges = PrefixCharges(index_prefix)}).first->second.max_bytes = max_bytes;
-  draw_rules_version();
+  record_change(index_prefix);
 }
 
 void QuotaLedger::remove_quota(const std::string& index_prefix) {
   quotas_.erase(index_prefix);
-  draw_rules_version();
+  record_change(index_prefix);
+}
+
+void QuotaLedger::record_change(const std::string& index_prefix) {
+  constexpr size_t kMaxChangeCount = 1024;  // A range that has missed more gets all of its rules.
+  ++rules_version_;
+  changed_prefixes_.push_back(index_prefix);
+  if (changed_prefixes_.size() > kMaxChangeCount) changed_prefixes_.pop_front();
 }
 
 pb::QuotaUpdate QuotaLedger::answer_report(const pb::QuotaReport& report) {
@@ -79,14 +86,25 @@ pb::QuotaUpdate QuotaLedger::answer_report(const pb::QuotaReport& report) {
     other.set_bytes(other.bytes() - charge.bytes());
   }
   update.set_rules_version(rules_version_);
-  if (report.rules_version() == rules_version_) return update;
-  for (auto quota = seek_prefix(quotas_, report.interval().start());
-       quota != quotas_.end() && is_before_end(quota->first, report.interval().end()); ++quota) {
+  const auto add_rule = [&](const std::string& index_prefix, PrefixMap<Quota>::const_iterator quota) {
     pb::QuotaUpdate::Rule& rule = *update.add_rules();
-    rule.set_index_prefix(quota->first);
+    rule.set_index_prefix(index_prefix);
+    if (quota == quotas_.end()) return;
     rule.set_max_bytes(quota->second.max_bytes);
     *rule.mutable_total() = quota->second.charges.get_total();
+  };
+  if (const uint64_t change_count = rules_version_ - report.rules_version(); change_count <= changed_prefixes_.size()) {
+    for (size_t index = changed_prefixes_.size() - change_count; index < changed_prefixes_.size(); ++index) {
+      const std::string& prefix = changed_prefixes_[index];
+      const pb::KeyInterval& keys = report.interval();
+      if (contains_key(keys, prefix) || keys.start().starts_with(prefix)) add_rule(prefix, quotas_.find(prefix));
+    }
+    return update;
   }
+  update.set_has_all_rules(true);
+  for (auto quota = seek_prefix(quotas_, report.interval().start());
+       quota != quotas_.end() && is_before_end(quota->first, report.interval().end()); ++quota)
+    add_rule(quota->first, quota);
   return update;
 }
 

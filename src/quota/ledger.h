@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "protocol/quota.pb.h"
@@ -46,7 +47,7 @@ class QuotaLedger {
     PrefixCharges charges;
   };
 
-  explicit QuotaLedger(Runtime& runtime) : runtime_(runtime) { draw_rules_version(); }
+  explicit QuotaLedger(Runtime& runtime) : rules_version_((runtime.generate_random() >> 2) + (uint64_t{1} << 62)) {}
 
   const PrefixMap<Quota>& get_quotas() const { return quotas_; }
   // Returns another prefix with a quota that starts with `index_prefix`, or that `index_prefix` starts with.
@@ -58,11 +59,11 @@ class QuotaLedger {
   pb::QuotaUpdate answer_report(const pb::QuotaReport& report);
 
  private:
-  void draw_rules_version() { rules_version_ = runtime_.generate_random() | 1; }
+  void record_change(const std::string& index_prefix);
 
-  Runtime& runtime_;
   PrefixMap<Quota> quotas_;
-  uint64_t rules_version_ = 0;
+  uint64_t rules_version_;
+  std::deque<std::string> changed_prefixes_;  // Of the latest versions, oldest first.
 };
 
 }  // namespace zonestore

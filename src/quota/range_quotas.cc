@@ -193,35 +193,43 @@ void RangeQuotas::finish_report(const pb::QuotaUpdate* update) {
     prefix->report_ended.notify_all();
     ++index;
   }
-  if (update != nullptr && update->rules_version() != rules_version_) replace_rules(*update);
+  if (update != nullptr) apply_rules(*update);
 }
 
-void RangeQuotas::replace_rules(const pb::QuotaUpdate& update) {
+void RangeQuotas::apply_rules(const pb::QuotaUpdate& update) {
   rules_version_ = update.rules_version();
-  auto entry = prefixes_.begin();
-  const auto remove_entry = [&] {
-    entry->second->is_removed = true;
-    entry = prefixes_.erase(entry);
-  };
-  for (const pb::QuotaUpdate::Rule& rule : update.rules()) {
-    while (entry != prefixes_.end() && entry->first < rule.index_prefix()) remove_entry();
-    if (entry == prefixes_.end() || entry->first != rule.index_prefix()) {
-      const pb::KeyInterval keys = get_prefix_interval(rule.index_prefix());
-      const PrefixPointer& added = uncounted_prefixes_.emplace_back(std::make_shared<Prefix>(
-          Prefix{.index_prefix = rule.index_prefix(),
-                 .is_shared = !contains_interval(interval_, keys),
-                 .allowance = {rule.max_bytes(), range_.get_config().min_allowance_bytes, runtime_.get_time()},
-                 .scan = UsageScan(intersect_intervals(interval_, keys))}));
-      entry = prefixes_.emplace_hint(entry, rule.index_prefix(), added);
-      scan_added_.notify_all();
-    } else if (!rule.total().is_complete()) {
-      mark_changed(entry->second);  // The ledger may be a new one.
-      request_report_(kMinReportInterval);
-    }
-    entry->second->allowance.update_rule(rule);
-    ++entry;
+  if (update.has_all_rules()) {
+    std::erase_if(prefixes_, [&](const auto& entry) {
+      entry.second->is_removed =
+          !std::ranges::binary_search(update.rules(), entry.first, {}, &pb::QuotaUpdate::Rule::index_prefix);
+      return entry.second->is_removed;
+    });
   }
-  while (entry != prefixes_.end()) remove_entry();
+  for (const pb::QuotaUpdate::Rule& rule : update.rules()) {
+    if (rule.max_bytes() > 0) {
+      put_rule(rule);
+    } else if (const auto removed = prefixes_.extract(rule.index_prefix())) {
+      removed.mapped()->is_removed = true;
+    }
+  }
+}
+
+void RangeQuotas::put_rule(const pb::QuotaUpdate::Rule& rule) {
+  PrefixPointer& prefix = prefixes_[rule.index_prefix()];
+  if (!prefix) {
+    const pb::KeyInterval keys = get_prefix_interval(rule.index_prefix());
+    prefix = std::make_shared<Prefix>(
+        Prefix{.index_prefix = rule.index_prefix(),
+               .is_shared = !contains_interval(interval_, keys),
+               .allowance = {rule.max_bytes(), range_.get_config().min_allowance_bytes, runtime_.get_time()},
+               .scan = UsageScan(intersect_intervals(interval_, keys))});
+    uncounted_prefixes_.push_back(prefix);
+    scan_added_.notify_all();
+  } else if (!rule.total().is_complete()) {
+    mark_changed(prefix);  // The ledger may be a new one.
+    request_report_(kMinReportInterval);
+  }
+  prefix->allowance.update_rule(rule);
 }
 
 void RangeQuotas::mark_changed(const PrefixPointer& prefix) {

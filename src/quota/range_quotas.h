@@ -66,7 +66,8 @@ class RangeQuotas final : public QuotaGuard {
   Result<void> advance_scans();
   static Task<Error> refuse_write(Runtime& runtime, PrefixPointer prefix, uint64_t growth_bytes,
                                   uint64_t awaited_sequence);
-  void replace_rules(const pb::QuotaUpdate& update);
+  void apply_rules(const pb::QuotaUpdate& update);
+  void put_rule(const pb::QuotaUpdate::Rule& rule);
   void mark_changed(const PrefixPointer& prefix);
   void release_committed_writes();
   static std::optional<uint64_t> get_used_bytes(const Prefix& prefix);

@@ -182,6 +182,30 @@ TEST_F(QuotaTest, RecordsOfAChangedQuotaAndOfADeletedBucketAreRemoved) {
   EXPECT_EQ(report_count, 0);
 }
 
+TEST_F(SingleRangeQuotaTest, EnforcesTenThousandQuotasAfterAFailover) {
+  constexpr int kQuotaCount = 10'000;
+  constexpr int kAdministratorCount = 500;
+  const auto set_quotas = [&]() -> Task<> {
+    TaskScope administrators;
+    for (int first_index = 0; first_index < kAdministratorCount; ++first_index) {
+      administrators.spawn([this, first_index]() -> Task<> {
+        for (int index = first_index; index < kQuotaCount; index += kAdministratorCount)
+          EXPECT_TRUE(co_await set_quota(cluster, fmt::format("{}/", index), 1 + index)) << index;
+      });
+    }
+    co_await administrators.join_tasks();
+  };
+  run_task(set_quotas());
+  Node& owner = get_gateway(/*is_owner=*/true);
+  owner.process.crash_process();
+  owner.process.start_process();
+  simulator.run_for(3s);
+  for (int index = 0; index < kQuotaCount; index += 99) {
+    EXPECT_TRUE(run_task(try_put(fmt::format("{}/key", index), 2 + index)).has_error(ErrorCode::kQuotaExceeded));
+    put_object(fmt::format("{}/key", index), 1 + index);
+  }
+}
+
 // A new owner needs 2 ms per entry to load the index.
 class SlowCountQuotaTest : public QuotaTest {
  protected:

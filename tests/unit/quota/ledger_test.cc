@@ -58,6 +58,26 @@ TEST(QuotaLedgerTest, FindsOverlapsInBothDirections) {
   for (const char* prefix : {"a/0", "a/1", "a/2", "a0", "c"}) EXPECT_EQ(ledger.find_overlap(prefix), std::nullopt);
 }
 
+TEST(QuotaLedgerTest, SendsOnlyTheChangesThatARangeHasMissed) {
+  ManualRuntime runtime;
+  QuotaLedger ledger(runtime);
+  for (const char* prefix : {"b", "c", "d"}) ledger.set_quota(prefix, 1);
+  pb::QuotaReport report = make_report("b5", "x", /*epoch=*/1);
+  const auto fetch_rules = [&] {
+    const pb::QuotaUpdate update = ledger.answer_report(report);
+    report.set_rules_version(update.rules_version());
+    std::string text = update.has_all_rules() ? "all" : "changes";
+    for (const auto& rule : update.rules()) text += fmt::format(" {}={}", rule.index_prefix(), rule.max_bytes());
+    return text;
+  };
+  EXPECT_EQ(fetch_rules(), "all b=1 c=1 d=1");
+  for (const char* prefix : {"a", "b", "x"}) ledger.set_quota(prefix, 2);
+  ledger.remove_quota("d");
+  EXPECT_EQ(fetch_rules(), "changes b=2 d=0");
+  for (int count = 0; count < 2000; ++count) ledger.set_quota("a", 3);
+  EXPECT_EQ(fetch_rules(), "all b=2 c=1");
+}
+
 // Production's counts of ranges and prefixes, with boundaries that never coincide.
 TEST(QuotaLedgerTest, SendsEachRangeOnlyItsOwnRulesAndOnlyAfterAChange) {
   constexpr int kRangeCount = 11'520;
