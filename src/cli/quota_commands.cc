@@ -35,7 +35,8 @@ Json convert_usage(const pb::GetUsageResponse::Bucket& bucket) {
           {"object_bytes", usage.object_bytes()},
           {"part_bytes", usage.part_bytes()},
           {"kept_bytes", usage.kept_bytes()},
-          {"reserved_bytes", usage.reserved_bytes()}};
+          {"reserved_bytes", usage.reserved_bytes()},
+          {"metadata_bytes", usage.metadata_bytes()}};
 }
 
 Task<Result<void>> check_prefix_command(NodeEnvironment environment, const std::string& bucket,
@@ -134,7 +135,8 @@ Task<Result<void>> print_usage(NodeEnvironment environment, std::string bucket, 
     co_return {};
   }
   fmt::print("{:<16}{}\n", "object_count", usage["object_count"].get<uint64_t>());
-  for (const char* field : {"bytes", "object_bytes", "part_bytes", "kept_bytes", "reserved_bytes", "max_bytes"}) {
+  for (const char* field :
+       {"bytes", "object_bytes", "part_bytes", "kept_bytes", "reserved_bytes", "metadata_bytes", "max_bytes"}) {
     if (usage[field].is_null()) continue;
     const auto byte_count = usage[field].get<uint64_t>();
     fmt::print("{:<16}{} ({})\n", field, byte_count, format_size(byte_count));

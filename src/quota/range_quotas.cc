@@ -1,5 +1,7 @@
 #include "quota/range_quotas.h"
 
+#include <utility>
+
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/probe.h"
@@ -21,6 +23,28 @@ Task<Error> defer_write(std::string_view reason) {
   ZS_PROBE("quota.write_awaits_ledger");
   co_return make_error(ErrorCode::kUnavailable, "the write cannot be checked against the quotas until {}", reason)
       .error();
+}
+
+struct WriteEstimate {
+  Usage growth;                     // It has all data in object_bytes, and no negative field.
+  uint64_t own_reserved_bytes = 0;  // Of the body that the write continues.
+};
+
+WriteEstimate estimate_write(ObjectIndex& index, std::span<const LogWrite> writes) {
+  Usage total;
+  WriteEstimate estimate;
+  bool is_append = false;
+  for (const LogWrite& write : writes) {
+    is_append |= write.record.updated_object.has_value();
+    visit_usage_changes(index, write.record, [&](UploadId, const Usage& change) {
+      total.add_usage(change);
+      if (change.reserved_bytes < 0) estimate.own_reserved_bytes -= change.reserved_bytes;
+    });
+  }
+  estimate.growth.object_bytes = std::max<int64_t>(total.get_data_bytes(), 0);
+  // The few bytes of a hold must not keep a trip from being closed.
+  estimate.growth.metadata_bytes = is_append ? 0 : std::max<int64_t>(total.metadata_bytes, 0);
+  return estimate;
 }
 
 }  // namespace
@@ -73,19 +97,18 @@ void RangeQuotas::count_record(const LogRecord& record) {
   if (!bucket_scan_ && prefixes_.empty()) return;
   const auto entry = find_prefix(prefixes_, record.key);
   if (!bucket_scan_ && entry == prefixes_.end()) return;
-  int64_t growth_bytes = 0;
+  const int64_t earlier_bytes = entry == prefixes_.end() ? 0 : entry->second->usage.get_charged_bytes();
   visit_usage_changes(range_.get_index(), record, [&](UploadId upload_id, const Usage& change) {
     if (bucket_scan_ && bucket_scan_->is_counted(record.key, upload_id))
       bucket_usages_[get_bucket_id(record.key)].add_usage(change);
-    if (entry == prefixes_.end() || !entry->second->scan.is_counted(record.key, upload_id)) return;
-    entry->second->usage.add_usage(change);
-    growth_bytes += change.get_charged_bytes();
+    if (entry != prefixes_.end() && entry->second->scan.is_counted(record.key, upload_id))
+      entry->second->usage.add_usage(change);
   });
-  if (growth_bytes == 0) return;
+  if (entry == prefixes_.end() || entry->second->usage.get_charged_bytes() == earlier_bytes) return;
   const Prefix& prefix = *entry->second;
   mark_changed(entry->second);
-  const uint64_t earlier_bytes = prefix.allowance.get_other_bytes() + prefix.usage.get_charged_bytes() - growth_bytes;
-  if (growth_bytes < 0 && prefix.is_shared && earlier_bytes + kMaxWriteBytes > prefix.allowance.get_max_bytes())
+  if (prefix.usage.get_charged_bytes() < earlier_bytes && prefix.is_shared &&
+      prefix.allowance.get_other_bytes() + earlier_bytes + kMaxWriteBytes > prefix.allowance.get_max_bytes())
     request_report_(kMinReportInterval);
 }
 
@@ -93,12 +116,8 @@ std::optional<Task<Error>> RangeQuotas::charge_write(std::string_view key, std::
                                                      uint64_t first_lsn) {
   const auto entry = find_prefix(prefixes_, key);
   if (entry == prefixes_.end() && rules_version_ != 0) return std::nullopt;
-  int64_t growth_bytes = 0;
-  for (const LogWrite& write : writes) {
-    visit_usage_changes(range_.get_index(), write.record,
-                        [&](UploadId, const Usage& change) { growth_bytes += change.get_charged_bytes(); });
-  }
-  if (growth_bytes <= 0) return std::nullopt;
+  const auto [growth, own_reserved_bytes] = estimate_write(range_.get_index(), writes);
+  if (growth == Usage()) return std::nullopt;
   if (rules_version_ == 0) {
     request_report_(kRefusalReportInterval);
     return defer_write("the range has loaded them");
@@ -107,41 +126,50 @@ std::optional<Task<Error>> RangeQuotas::charge_write(std::string_view key, std::
   release_committed_writes();
   Prefix& prefix = *entry->second;
   const std::optional<uint64_t> used_bytes = get_used_bytes(prefix);
-  const Allowance::Decision decision = prefix.allowance.admit_growth(growth_bytes, used_bytes, runtime_.get_time());
+  const uint64_t growth_bytes = used_bytes ? get_used_bytes(prefix, growth).value_or(0) - *used_bytes
+                                           : std::max(growth.object_bytes, growth.metadata_bytes);
+  const Allowance::Decision decision =
+      growth_bytes == 0 ? Allowance::Decision::kAdmit
+                        : prefix.allowance.admit_growth(growth_bytes, used_bytes, runtime_.get_time());
+  const RefusedWrite refused{growth_bytes, own_reserved_bytes, std::cmp_not_equal(growth_bytes, growth.object_bytes)};
   if (decision == Allowance::Decision::kRefuse &&
       used_bytes.value_or(0) + growth_bytes > prefix.allowance.get_max_bytes())
-    return refuse_write(runtime_, entry->second, growth_bytes, /*awaited_sequence=*/0);
+    return refuse_write(runtime_, entry->second, refused, /*awaited_sequence=*/0);
   mark_changed(entry->second);
   if (decision != Allowance::Decision::kAdmit) {
     request_report_(kRefusalReportInterval);
-    return decision == Allowance::Decision::kRefuse
-               ? refuse_write(runtime_, entry->second, growth_bytes, report_count_ + 1)
-               : defer_write("all ranges of its prefix have reported their usage");
+    return decision == Allowance::Decision::kRefuse ? refuse_write(runtime_, entry->second, refused, report_count_ + 1)
+                                                    : defer_write("all ranges of its prefix have reported their usage");
   }
   if (prefix.allowance.take_refill_request()) request_report_(kMinReportInterval);
   if (!used_bytes) ZS_PROBE("quota.write_admitted_before_count");
-  prefix.uncommitted_bytes += growth_bytes;
-  uncommitted_writes_.push_back({first_lsn, static_cast<uint64_t>(growth_bytes), entry->second});
+  prefix.uncommitted.add_usage(growth);
+  uncommitted_writes_.push_back({first_lsn, growth, entry->second});
   return std::nullopt;
 }
 
 // SDKs do not retry a 403, so a refusal that depends on other ranges waits for their current bytes. The client may have
-// just deleted an object there.
-Task<Error> RangeQuotas::refuse_write(Runtime& runtime, PrefixPointer prefix, uint64_t growth_bytes,
+// just deleted an object there. Likewise, a reservation may be that of the client's earlier attempt.
+Task<Error> RangeQuotas::refuse_write(Runtime& runtime, PrefixPointer prefix, RefusedWrite write,
                                       uint64_t awaited_sequence) {
   const TimePoint deadline = runtime.get_time() + kRefusalTimeout;
   while (prefix->ended_report_sequence < awaited_sequence && runtime.get_time() < deadline)
     co_await prefix->report_ended.wait_until(runtime, deadline);
-  const uint64_t used_bytes = get_used_bytes(*prefix).value_or(0) + prefix->allowance.get_other_bytes();
-  if (used_bytes + growth_bytes <= prefix->allowance.get_max_bytes())
-    co_return co_await defer_write("it is repeated, because other ranges have freed bytes");
+  const auto fits_after = [&](const Usage& change) {
+    return get_used_bytes(*prefix, change).value_or(0) + prefix->allowance.get_other_bytes() + write.growth_bytes <=
+           prefix->allowance.get_max_bytes();
+  };
+  if (fits_after({})) co_return co_await defer_write("it is repeated, because other ranges have freed bytes");
+  if (fits_after({.reserved_bytes = static_cast<int64_t>(write.own_reserved_bytes) - prefix->usage.reserved_bytes}))
+    co_return co_await defer_write("the large uploads in progress have ended, which have reserved the remaining bytes");
   ZS_PROBE("quota.write_refused");
   thread_local auto& refusals = get_counter("zonestore_quota_refusals_total", "Writes that a quota has refused.");
   refusals.Increment();
   // The writer may not be allowed to list the prefix, so the message omits its usage.
   co_return make_error(ErrorCode::kQuotaExceeded,
-                       R"({} more bytes would exceed max_bytes={} of the quota of prefix="{}")", growth_bytes,
-                       prefix->allowance.get_max_bytes(), get_object_key(prefix->index_prefix))
+                       R"({} more bytes{} would exceed max_bytes={} of the quota of prefix="{}")", write.growth_bytes,
+                       write.is_for_metadata ? " of keys and metadata" : "", prefix->allowance.get_max_bytes(),
+                       get_object_key(prefix->index_prefix))
       .error();
 }
 
@@ -241,13 +269,15 @@ void RangeQuotas::release_committed_writes() {
   const uint64_t committed_lsn = range_.get_committed_lsn();
   for (; !uncommitted_writes_.empty() && uncommitted_writes_.front().first_lsn <= committed_lsn;
        uncommitted_writes_.pop_front()) {
-    uncommitted_writes_.front().prefix->uncommitted_bytes -= uncommitted_writes_.front().growth_bytes;
+    uncommitted_writes_.front().prefix->uncommitted.add_usage(uncommitted_writes_.front().growth, -1);
   }
 }
 
-std::optional<uint64_t> RangeQuotas::get_used_bytes(const Prefix& prefix) {
+std::optional<uint64_t> RangeQuotas::get_used_bytes(const Prefix& prefix, Usage change) {
   if (!prefix.scan.is_complete()) return std::nullopt;
-  return prefix.usage.get_charged_bytes() + prefix.uncommitted_bytes;
+  change.add_usage(prefix.usage);
+  change.add_usage(prefix.uncommitted);
+  return change.get_charged_bytes();
 }
 
 }  // namespace zonestore

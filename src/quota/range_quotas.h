@@ -49,7 +49,7 @@ class RangeQuotas final : public QuotaGuard {
     Allowance allowance;
     UsageScan scan;
     Usage usage{};
-    uint64_t uncommitted_bytes = 0;
+    Usage uncommitted{};
     bool is_changed = false;  // It is in `changed_prefixes_`.
     bool is_removed = false;
     uint64_t ended_report_sequence = 0;
@@ -59,18 +59,25 @@ class RangeQuotas final : public QuotaGuard {
 
   struct UncommittedWrite {
     uint64_t first_lsn = 0;
-    uint64_t growth_bytes = 0;
+    Usage growth;
     PrefixPointer prefix;
   };
 
+  struct RefusedWrite {
+    uint64_t growth_bytes = 0;
+    uint64_t own_reserved_bytes = 0;
+    bool is_for_metadata = false;
+  };
+
   Result<void> advance_scans();
-  static Task<Error> refuse_write(Runtime& runtime, PrefixPointer prefix, uint64_t growth_bytes,
+  static Task<Error> refuse_write(Runtime& runtime, PrefixPointer prefix, RefusedWrite write,
                                   uint64_t awaited_sequence);
   void apply_rules(const pb::QuotaUpdate& update);
   void put_rule(const pb::QuotaUpdate::Rule& rule);
   void mark_changed(const PrefixPointer& prefix);
   void release_committed_writes();
-  static std::optional<uint64_t> get_used_bytes(const Prefix& prefix);
+  // Returns the charge once the uncommitted writes and `change` are applied, or nothing until the prefix is counted.
+  static std::optional<uint64_t> get_used_bytes(const Prefix& prefix, Usage change = {});
 
   Runtime& runtime_;
   Range& range_;

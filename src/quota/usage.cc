@@ -10,28 +10,45 @@ namespace {
 // Other keys hold the definitions of buckets, and system records.
 bool is_user_key(std::string_view key) { return key.size() > kBucketIdSize && get_bucket_id(key) != kCatalogBucketId; }
 
-Usage get_object_usage(uint64_t size) { return {.object_count = 1, .object_bytes = static_cast<int64_t>(size)}; }
-
-Usage get_upload_usage(const pb::UploadInfo& upload) {
-  const auto size = static_cast<int64_t>(upload.size());
-  if (upload.kind() == pb::UPLOAD_KIND_BODY) return {.reserved_bytes = size};
-  if (upload.kind() == pb::UPLOAD_KIND_PART) return {.part_bytes = size};
-  if (upload.kind() != pb::UPLOAD_KIND_KEPT || upload.keep_reason() == pb::KEEP_REASON_RECENT_TRIP) return {};
-  return {.kept_bytes = static_cast<int64_t>(upload.kept_object().size())};
+int64_t get_metadata_bytes(std::string_view key, size_t value_size) {
+  constexpr size_t kEntryBytes = 64;
+  return static_cast<int64_t>(kEntryBytes + key.size() + value_size);
 }
 
-std::optional<Usage> compute_object_change(ObjectIndex& index, const LogRecord& record) {
+Usage get_object_usage(std::string_view key, uint64_t size, std::string_view attributes) {
+  return {.object_count = 1,
+          .object_bytes = static_cast<int64_t>(size),
+          .metadata_bytes = get_metadata_bytes(key, attributes.size())};
+}
+
+Usage get_upload_usage(std::string_view key, const pb::UploadInfo& upload) {
+  if (upload.kind() == pb::UPLOAD_KIND_KEPT && upload.keep_reason() == pb::KEEP_REASON_RECENT_TRIP) return {};
+  const auto size = static_cast<int64_t>(upload.size());
+  return {
+      .part_bytes = upload.kind() == pb::UPLOAD_KIND_PART ? size : 0,
+      .kept_bytes = static_cast<int64_t>(upload.kept_object().size()),
+      .reserved_bytes = upload.kind() == pb::UPLOAD_KIND_BODY ? size : 0,
+      .metadata_bytes = get_metadata_bytes(key, upload.attributes().size() + upload.kept_object().attributes().size())};
+}
+
+Usage compute_object_change(ObjectIndex& index, const LogRecord& record) {
   const pb::LogRecord& message = record.get_message();
+  const Result<KeyState> state = index.find_key(record.key);
   Usage change;
-  if (record.updated_object) {
-    change = get_object_usage(record.updated_object->size);
-  } else if (message.has_put_object()) {
-    change = get_object_usage(message.put_object().size());
-  } else if (!message.has_remove_object()) {
-    return std::nullopt;
+  uint64_t size = 0;
+  std::string_view attributes;
+  if (state && state->object) {
+    size = state->object->size;
+    attributes = state->attributes;
+    change.add_usage(get_object_usage(record.key, size, attributes), -1);
   }
-  if (const Result<KeyState> state = index.find_key(record.key); state && state->object)
-    change.add_usage(get_object_usage(state->object->size), -1);
+  if (record.updated_object) size = record.updated_object->size;
+  if (message.has_put_object()) {
+    size = message.put_object().size();
+    attributes = message.put_object().attributes();
+  }
+  if (message.has_set_attributes()) attributes = message.set_attributes();
+  if (!message.has_remove_object()) change.add_usage(get_object_usage(record.key, size, attributes));
   return change;
 }
 
@@ -42,7 +59,8 @@ Usage Usage::decode_message(const pb::Usage& message) {
           .object_bytes = static_cast<int64_t>(message.object_bytes()),
           .part_bytes = static_cast<int64_t>(message.part_bytes()),
           .kept_bytes = static_cast<int64_t>(message.kept_bytes()),
-          .reserved_bytes = static_cast<int64_t>(message.reserved_bytes())};
+          .reserved_bytes = static_cast<int64_t>(message.reserved_bytes()),
+          .metadata_bytes = static_cast<int64_t>(message.metadata_bytes())};
 }
 
 pb::Usage Usage::encode_message() const {
@@ -52,6 +70,7 @@ pb::Usage Usage::encode_message() const {
   message.set_part_bytes(part_bytes);
   message.set_kept_bytes(kept_bytes);
   message.set_reserved_bytes(reserved_bytes);
+  message.set_metadata_bytes(metadata_bytes);
   return message;
 }
 
@@ -61,18 +80,19 @@ void Usage::add_usage(const Usage& other, int64_t factor) {
   part_bytes += factor * other.part_bytes;
   kept_bytes += factor * other.kept_bytes;
   reserved_bytes += factor * other.reserved_bytes;
+  metadata_bytes += factor * other.metadata_bytes;
 }
 
 void visit_usage_changes(ObjectIndex& index, const LogRecord& record,
                          absl::FunctionRef<void(UploadId, const Usage&)> visit) {
   if (!is_user_key(record.key)) return;
-  if (const std::optional<Usage> change = compute_object_change(index, record)) visit(std::nullopt, *change);
+  if (record.changes_object(record.get_message())) visit(std::nullopt, compute_object_change(index, record));
   if (!record.message) return;
 
   const pb::LogRecord& message = *record.message;
   const auto subtract_upload = [&](std::string_view, const pb::UploadInfo& upload) {
     Usage change;
-    change.add_usage(get_upload_usage(upload), -1);
+    change.add_usage(get_upload_usage(record.key, upload), -1);
     visit(to_stream_id(upload.id()), change);
     return true;
   };
@@ -81,7 +101,7 @@ void visit_usage_changes(ObjectIndex& index, const LogRecord& record,
   };
   if (message.has_put_upload()) {
     subtract_stream(to_stream_id(message.put_upload().id()));
-    visit(to_stream_id(message.put_upload().id()), get_upload_usage(message.put_upload()));
+    visit(to_stream_id(message.put_upload().id()), get_upload_usage(record.key, message.put_upload()));
   }
   if (message.has_remove_upload()) subtract_stream(to_stream_id(message.remove_upload()));
   for (const uint64_t stream : message.links().streams()) subtract_stream({message.links().version(), stream});
@@ -121,13 +141,13 @@ Result<size_t> UsageScan::advance_scan(ObjectIndex& index, size_t max_entry_coun
   };
   if (phase_ == Phase::kObjects) {
     const auto visit_object = [&](std::string_view key, const pb::ObjectInfo& object) {
-      if (pass_entry(key) && is_user_key(key)) visit(key, get_object_usage(object.size()));
+      if (pass_entry(key) && is_user_key(key)) visit(key, get_object_usage(key, object.size(), object.attributes()));
       return !has_stopped;
     };
     ZS_TRY(index.scan_objects(remainder, visit_object, [&](std::string_view key) { return pass_entry(key); }));
   } else {
     const auto visit_upload = [&](std::string_view key, const pb::UploadInfo& upload) {
-      if (is_user_key(key)) visit(key, get_upload_usage(upload));
+      if (is_user_key(key)) visit(key, get_upload_usage(key, upload));
       return true;
     };
     const auto select_upload = [&](std::string_view key, StreamId id) {

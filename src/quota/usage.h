@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <optional>
 #include <string>
 
@@ -13,11 +14,15 @@ namespace zonestore {
 
 // The fields of pb::Usage, or a change of them.
 struct Usage {
+  static constexpr int64_t kFreeMetadataBytes = 1 << 20;
+
   static Usage decode_message(const pb::Usage& message);
   pb::Usage encode_message() const;
 
-  // What counts toward a quota.
-  int64_t get_charged_bytes() const { return object_bytes + part_bytes + kept_bytes + reserved_bytes; }
+  int64_t get_data_bytes() const { return object_bytes + part_bytes + kept_bytes + reserved_bytes; }
+  // What one range's usage counts toward a quota. Metadata counts only instead of less data, so that a quota has room
+  // for exactly its size in ordinary objects, but not for any number of empty ones.
+  int64_t get_charged_bytes() const { return std::max(get_data_bytes(), metadata_bytes - kFreeMetadataBytes); }
   void add_usage(const Usage& other, int64_t factor = 1);
   bool operator==(const Usage&) const = default;
 
@@ -26,6 +31,7 @@ struct Usage {
   int64_t part_bytes = 0;
   int64_t kept_bytes = 0;
   int64_t reserved_bytes = 0;
+  int64_t metadata_bytes = 0;
 };
 
 // Identifies an index entry among those of its key: an upload, or else the object.

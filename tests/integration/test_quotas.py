@@ -8,7 +8,8 @@ from support.faults import crash_nodes
 from support.full_cluster import SHAPE, connect_without_retries, fill_cluster_completely
 from support.operations import SMALL_SHAPE, connect_client
 from support.process import BINARY, run_failing_command
-from support.s3 import KIB, MIB, append_object, expect_error, read_object
+from support.raw_http import RawClient
+from support.s3 import KIB, MIB, append_object, expect_error, list_keys, read_object
 
 
 def set_quota(cluster, bucket, prefix, max_bytes):
@@ -114,6 +115,39 @@ def test_concurrent_writers_exceed_the_quota_by_at_most_one_allowance_per_range(
         written_bytes = sum(executor.map(append_until_refused, range(8)))
     assert 10 * MIB <= written_bytes <= (10 + len(shared_cluster.get_status()["ranges"])) * MIB
     assert get_usage(shared_cluster, bucket, "a/") == (written_bytes, 8)
+
+
+def test_empty_objects_uploads_and_tags_cannot_grow_without_limit(start_cluster):
+    cluster = start_cluster(**SHAPE)  # It has one range.
+    s3, raw_client, bucket = connect_client(cluster), RawClient(cluster.endpoints[0], cluster.credentials), "trips"
+    s3.create_bucket(Bucket=bucket)
+    set_quota(cluster, bucket, "a/", 1000)
+    append_object(s3, bucket, "a/trip", 0, b"x")
+    upload_id = s3.create_multipart_upload(Bucket=bucket, Key="a/upload", ContentType="video/mp4")["UploadId"]
+    closing_headers = {"x-amz-write-offset-bytes": "0", "x-zonestore-final": "true"}
+    headers = closing_headers | {"content-disposition": "x" * 5000}
+    responses = (raw_client.send_request("PUT", f"/{bucket}/a/empty-{index}", headers) for index in range(1000))
+    refusal = next(response for response in responses if response.status != 200)
+    assert refusal.status == 403
+    assert b"of keys and metadata" in refusal.body
+    usage = cluster.run_json_command("usage", bucket, "--prefix", "a/")
+    assert usage["bytes"] == 1
+    assert MIB - 5200 < usage["metadata_bytes"] <= MIB + 1000
+
+    assert (
+        raw_client.send_request("PUT", f"/{bucket}/a/trip", closing_headers | {"x-amz-write-offset-bytes": "1"}).status
+        == 200
+    )
+    with expect_refusal():
+        s3.create_multipart_upload(Bucket=bucket, Key="a/empty-last", ContentDisposition="x" * 5200)
+    tags = {"TagSet": [{"Key": str(index), "Value": "x" * 256} for index in range(10)]}
+    with expect_refusal():
+        for index in range(3):
+            s3.put_object_tagging(Bucket=bucket, Key=f"a/empty-{index}", Tagging=tags)
+
+    s3.abort_multipart_upload(Bucket=bucket, Key="a/upload", UploadId=upload_id)
+    s3.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": key} for key in list_keys(s3, bucket)]})
+    assert cluster.run_json_command("usage", bucket, "--prefix", "a/")["metadata_bytes"] == 0
 
 
 def test_bad_input_changes_nothing(shared_cluster, bucket):

@@ -5,6 +5,7 @@ import socket
 from urllib.parse import urlsplit
 
 import pytest
+from support.full_cluster import connect_without_retries
 from support.process import wait_until
 from support.raw_http import read_response
 from support.s3 import KIB, MIB, expect_error, list_keys, read_object
@@ -50,9 +51,13 @@ def test_upload_counts_toward_a_quota_while_it_is_received(shared_cluster, s3, b
 
     with start_upload(s3, bucket, bytes(15 * MIB), is_complete=False):
         wait_until(lambda: get_reserved_bytes() > 12 * MIB, "the received bytes are reserved", timeout_s=10)
-        with expect_error(403, "QuotaExceeded"):
-            s3.put_object(Bucket=bucket, Key="other", Body=bytes(8 * MIB))
-    wait_until(lambda: get_reserved_bytes() == 0, "the reservation ends with the upload")
+        # The refusal is not final, because the reservation could be that of this request's earlier attempt.
+        with expect_error(503, "SlowDown"):
+            connect_without_retries(shared_cluster).put_object(Bucket=bucket, Key="other", Body=bytes(8 * MIB))
+    s3.put_object(Bucket=bucket, Key="other", Body=bytes(8 * MIB))
+    assert get_reserved_bytes() == 0
+    with start_upload(s3, bucket, bytes(13 * MIB)) as connection:
+        assert read_response(connection).status == 403
 
 
 def test_closed_upload_undoes_nothing(s3, bucket):
