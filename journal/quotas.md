@@ -95,4 +95,4 @@ The simulator finds the three planted bugs in 1, 4 and 9 of the first 120 seeds.
 **At production's size,** calculated: a unit test passes 11,520 ranges and 10,000 prefixes through the ledger twice in 25 to 50 ms, with 21,519 pairs.
 With quotas everywhere, its thread gets 1,536 requests per second from 768 threads, with at most the changed pairs and two shared ones per range.
 A thread with 19 million objects needs about 6 s of CPU time for its first count, in steps of 512 entries. `usage` of everything is 768 requests and 11,520 read barriers.
-The worst case is a full quota on a bucket of all ranges, whose refused writes make each thread report every 20 ms: 38,000 requests per second, limited by one in flight per thread. That was not run.
+The worst case is a full quota on a bucket of all ranges, whose refused writes make each thread report every 100 ms: 7,700 requests per second. That was not run.

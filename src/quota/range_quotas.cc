@@ -12,10 +12,11 @@ namespace {
 
 constexpr size_t kEntriesPerSeek = 16;  // They take about the same time.
 constexpr Duration kIndexCheckInterval = 10ms;
-// A client can repeat a write without end, so one that is not admitted causes reports only at this interval.
-constexpr Duration kRefusalReportInterval = 20ms;
+// A client can repeat a write without end, so one that is not admitted causes reports only at these intervals.
+constexpr Duration kDeferralReportInterval = 20ms;
+constexpr Duration kRefusalReportInterval = 100ms;
 constexpr Duration kMinReportInterval = 1ms;
-constexpr Duration kRefusalTimeout = 200ms;
+constexpr Duration kRefusalTimeout = 300ms;
 // With more room than the largest write needs, the other ranges need not learn of a deletion at once.
 constexpr uint64_t kMaxWriteBytes = uint64_t{5} << 30;
 
@@ -119,7 +120,7 @@ std::optional<Task<Error>> RangeQuotas::charge_write(std::string_view key, std::
   const auto [growth, own_reserved_bytes] = estimate_write(range_.get_index(), writes);
   if (growth == Usage()) return std::nullopt;
   if (rules_version_ == 0) {
-    request_report_(kRefusalReportInterval);
+    request_report_(kDeferralReportInterval);
     return defer_write("the range has loaded them");
   }
 
@@ -137,7 +138,7 @@ std::optional<Task<Error>> RangeQuotas::charge_write(std::string_view key, std::
     return refuse_write(runtime_, entry->second, refused, /*awaited_sequence=*/0);
   mark_changed(entry->second);
   if (decision != Allowance::Decision::kAdmit) {
-    request_report_(kRefusalReportInterval);
+    request_report_(decision == Allowance::Decision::kRefuse ? kRefusalReportInterval : kDeferralReportInterval);
     return decision == Allowance::Decision::kRefuse ? refuse_write(runtime_, entry->second, refused, report_count_ + 1)
                                                     : defer_write("all ranges of its prefix have reported their usage");
   }
