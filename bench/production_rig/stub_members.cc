@@ -129,6 +129,8 @@ class StubMember {
 
 Result<void> run_members(EventLoop& loop, const Settings& settings, std::vector<MembershipConfig> configs) {
   const uint64_t boot_id = loop.generate_random() | 1;
+  // One address has too few ports for all processes.
+  const std::string address = fmt::format("127.1.{}.{}:0", boot_id >> 56, (boot_id >> 48) & 0xff);
   const SharedConnections shared(kThreadsPerGateway);
   std::list<StubMember> members;
   std::vector<Task<Result<void>>> registrations;
@@ -136,8 +138,7 @@ Result<void> run_members(EventLoop& loop, const Settings& settings, std::vector<
     config.boot_id = boot_id;
     const ConnectionThreads threads{.shared = config.group ? shared : SharedConnections(),
                                     .thread_index = config.thread_index};
-    ZS_ASSIGN(ClusterConnection connection,
-              ClusterConnection::create(loop, settings, {.listen = "127.0.0.1:0"}, threads));
+    ZS_ASSIGN(ClusterConnection connection, ClusterConnection::create(loop, settings, {.listen = address}, threads));
     registrations.push_back(members.emplace_back(std::move(connection), config).join_cluster());
   }
   for (const Result<void>& result : loop.run_task(when_all(std::move(registrations)))) ZS_TRY(result);

@@ -36,6 +36,11 @@ void ClusterMap::apply_delta(const pb::MapDelta& delta) {
   ++change_count_;
 }
 
+std::shared_ptr<const pb::MapEntry::Target> ClusterMap::find_target_entry(uint32_t target_id) const {
+  const auto found = target_entries_->find(target_id);
+  return found == target_entries_->end() ? nullptr : found->second;
+}
+
 ReplicaState ClusterMap::get_replica_state(const pb::Replica& replica) const {
   const auto found = target_entries_->find(replica.target_id());
   if (found == target_entries_->end()) return ReplicaState::kUnreachable;

@@ -36,6 +36,8 @@ class ClusterMap {
   uint64_t get_change_count() const { return change_count_; }
   // Grows when more than free space changes.
   uint64_t get_urgent_change_count() const { return topology_version_ + gateway_change_count_; }
+  // The result changes whenever the entry does. It is null for an unknown target.
+  std::shared_ptr<const pb::MapEntry::Target> find_target_entry(uint32_t target_id) const;
   ReplicaState get_replica_state(const pb::Replica& replica) const;
   const RangeRoute* find_route(std::string_view key) const;
   bool is_incarnation_revoked(uint64_t incarnation) const { return revocations_->incarnations.contains(incarnation); }

@@ -161,15 +161,9 @@ void Membership::handle_map_update(const pb::UpdateMapRequest& request) {
   if (request.term() < controller_term_) return;
   const bool is_new_term = std::exchange(controller_term_, request.term()) < request.term();
   if (is_new_term) locator_.set_active_controller(request.controller_address());
-  // A target's directives change with its own entry.
-  pb::MapEntries list;
-  const bool has_own_entry = config_.role == pb::NODE_ROLE_TARGET && list.ParseFromString(request.map().entries()) &&
-                             std::ranges::any_of(list.entries(), [&](const pb::MapEntry& entry) {
-                               return entry.target().target_id() == identity_.node_id;
-                             });
   const Duration extension = heartbeats_.get_interval_extension();
   const Duration max_delay = is_new_term ? std::min(kMaxNewTermDelay, extension) : extension;
-  if (is_new_term || has_own_entry || is_departing_) heartbeats_.schedule_early_heartbeat(max_delay, max_delay);
+  if (is_new_term || is_departing_) heartbeats_.schedule_early_heartbeat(max_delay, max_delay);
   update_map();
   if (request.is_applied()) return;
   if (map_.has_gap_before(request.map())) {
@@ -177,7 +171,11 @@ void Membership::handle_map_update(const pb::UpdateMapRequest& request) {
     // An overloaded controller causes gaps at every node, and further heartbeats would add to its load.
     if (!heartbeats_.awaits_response()) heartbeats_.schedule_early_heartbeat(kMaxUrgentHeartbeatDelay, extension);
   }
+  const auto own_entry = map_.find_target_entry(identity_.node_id);
   update_map(request.map());
+  // A target's directives change with its own entry.
+  if (map_.find_target_entry(identity_.node_id) != own_entry)
+    heartbeats_.schedule_early_heartbeat(max_delay, max_delay);
   pb::UpdateMapRequest applied;
   applied.set_cluster_id(request.cluster_id());
   applied.set_term(request.term());
