@@ -2,8 +2,8 @@
 
 import time
 
-import pytest
 from support.faults import crash_nodes, list_names, wait_until_healthy
+from support.known_issues import expect_failure
 from support.operations import SMALL_SHAPE
 from support.raw_http import RawClient
 
@@ -12,7 +12,7 @@ class RefusedReadError(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=RefusedReadError, reason="journal/bugs/reads-need-etcd-or-three-replicas.md")
+@expect_failure(RefusedReadError, "reads-need-etcd-or-three-replicas")
 def test_reads_continue_without_etcd_quorum_and_one_of_three_targets(start_cluster):
     cluster = start_cluster(**SMALL_SHAPE, coordinators=3)
     wait_until_healthy(cluster)

@@ -13,6 +13,7 @@ from urllib.parse import urlsplit
 import pytest
 from support.cluster import is_process_running
 from support.faults import pause_nodes
+from support.known_issues import expect_failure
 from support.operations import SMALL_SHAPE, connect_client, fetch_probe
 from support.process import BINARY, run_command, run_failing_command, wait_until
 from support.raw_http import RawClient
@@ -148,7 +149,7 @@ class MissingLogLineError(AssertionError):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=MissingLogLineError, reason="journal/bugs/kill-omits-access-log-lines.md")
+@expect_failure(MissingLogLineError, "kill-omits-access-log-lines")
 def test_request_that_precedes_the_loss_of_all_memory_is_in_the_access_log(start_cluster):
     cluster = start_cluster(**SMALL_SHAPE | {"gateways": 1})
     for trial in range(10):  # A kill may directly follow a write of the log.

@@ -13,6 +13,7 @@ import awscrt.http
 import awscrt.s3
 import pytest
 import s3fs
+from support.known_issues import expect_failure
 from support.process import run_command
 from support.raw_http import read_response
 from support.s3 import append_object, expect_error, list_keys, make_client_environment
@@ -20,10 +21,6 @@ from support.s3 import append_object, expect_error, list_keys, make_client_envir
 
 class WrongInferenceError(Exception):
     pass
-
-
-def expect_failure(journal_name):
-    return pytest.mark.xfail(strict=True, raises=WrongInferenceError, reason=f"journal/bugs/{journal_name}.md")
 
 
 @pytest.fixture
@@ -158,7 +155,7 @@ def test_aws_sync_uploads_a_change_during_the_previous_upload(
     assert s3.get_object(**name)["Body"].read() == b"new"
 
 
-@expect_failure("s5cmd-sync-empties-mirror")
+@expect_failure(WrongInferenceError, "s5cmd-sync-empties-mirror")
 def test_s5cmd_keeps_its_mirror_if_the_listing_fails(s3, bucket, endpoint, environment, tmp_path):
     s3.put_object(Bucket=bucket, Key="trip", Body=b"a")
     command = ["s5cmd", f"--endpoint-url={endpoint}", "sync", "--delete", f"s3://{bucket}/*", f"{tmp_path}/"]

@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from botocore.exceptions import IncompleteReadError, ResponseStreamingError
+from support.known_issues import expect_failure
 from support.process import wait_until
 from support.relay import run_relay
 from support.s3 import MIB, append_object, create_client, expect_error, make_client_environment, read_object
@@ -27,10 +28,6 @@ class AbortedDownloadError(Exception):
 
 class WrongDownloadError(Exception):
     pass
-
-
-def expect_failure(error_type, journal_name):
-    return pytest.mark.xfail(strict=True, raises=error_type, reason=f"journal/bugs/{journal_name}.md")
 
 
 class Download:

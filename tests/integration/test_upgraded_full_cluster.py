@@ -2,6 +2,7 @@
 
 import pytest
 from support.full_cluster import ARCHIVE_DIRECTORY, FILLER_BODY, connect_without_retries, is_successful
+from support.known_issues import expect_failure
 from support.operations import connect_client
 from support.process import wait_until
 from support.s3 import MIB, list_keys, read_object
@@ -26,7 +27,7 @@ def test_deletes_resume(name, tmp_path):
         delete_fillers_and_write(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=ReserveExhaustedError, reason="journal/bugs/tags-block-deletes.md")
+@expect_failure(ReserveExhaustedError, "tags-block-deletes")
 def test_deletes_resume_without_added_drives_after_tags_left_one_zone(tmp_path):
     with open_stored_cluster(ARCHIVE_DIRECTORY / "0.2.0-one-free-zone.tar.xz", tmp_path) as cluster:
         assert read_object(connect_client(cluster), BUCKET, "filler-1") == FILLER_BODY

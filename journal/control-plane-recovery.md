@@ -1,0 +1,45 @@
+# Recovery of a large control plane
+
+## Problem
+
+At five times production's size (240 gateways of 16 threads, 1,600 targets, 11,520 ranges), a restart of all gateways [had not ended after 40 s](process-members.md). The goal is 10 s.
+The guess was a slow etcd and a loaded machine. It was wrong: the controller used a whole core, and assigned 720 ranges every 10 s.
+
+**A profile showed it sending the map.** `make_response` had 40% of the samples, and the kernel's sending most of the rest. A new gateway needs the whole map of megabytes, which came in the reply to its heartbeat.
+That call has a timeout of 1.5 s, and each opened range cancels it for a newer one. So each gateway requested the map again and again, and the assignments waited in the same queue of steps.
+
+## The map
+
+| Option | Outcome |
+| --- | --- |
+| Send the map in pages | Rejected. A prefix of the log lacks targets, and a complete delta removes those |
+| Encode it once, and share the buffer | Rejected. Each repetition would still be sent |
+| The controller sends a node one large delta per timeout | Rejected. It cannot know that the node has cancelled that call |
+| **A reply has at most 32 KiB of changes. A node that is further behind calls `kFetchMap`, once per process** | Chosen. It has its own connection and timeout. A node that has a map first waits up to 1 s for the broadcast |
+
+Before the finalization of an upgrade, replies have whole maps as in 0.3.0.
+
+## A simultaneous start
+
+`ControlPlaneTest` starts 1,000 nodes at once, with 4,000 packets/s for the controller. That took 25 to 36 s, and half of the seeds failed the idle range over meanwhile.
+Each registration was broadcast. Those calls timed out in the controller's own queue, were repeated, and arrived out of order. Each gap made a node cancel its heartbeat for another:
+6,400 times in the first 6 s, in which the link carries 16,000 messages. A node that has had no reply knows no rate limit.
+
+The controller now has at most 24 broadcast calls outstanding when it starts another update, and a node that awaits a reply sends no heartbeat for a gap. The same eight seeds take 9.5 to 12.5 s, and all pass. The two changes were not measured separately.
+
+## Smaller changes, not measured singly
+
+| Cost | Change |
+| --- | --- |
+| 128 assignments in etcd's calls, and 16 passes | 384, and 8 passes |
+| A summary of all ranges per tick, to settle drive replacements: 5.5% of the controller | It uses the periodic summary |
+| A scan of all targets whenever a gateway thread came up | A target is published when its liveness changes |
+| Sets of all nodes per tick, and a sort of all members per broadcast | Single passes |
+| A gateway copied 1,600 protobuf messages for each change of a target: 12% of its samples | They are shared |
+| A target parsed each update twice | It compares its entry before and after |
+
+One rule replaces the two timeouts after an outage of the gateways: the others are awaited for 200 ms per range that a returned thread would otherwise take, and at most 5 s.
+A range now reports `awaits_index`. The controller had compared the text of its stall reason, so during an upgrade it no longer excuses that stall of a 0.3.0 gateway.
+
+## The rig
+
