@@ -13,6 +13,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [witness-rule.md](witness-rule.md) | Which replicas recovery may believe, and the fault combinations that the simulator excludes |
 | | [production-control-plane.md](production-control-plane.md) | The restore check, index memory and mass restarts with 2,304 ranges; new seeds in CI |
 | | [process-members.md](process-members.md) | One registration, heartbeat and map per gateway; the control plane at five times production |
+| | [control-plane-recovery.md](control-plane-recovery.md) | Map fetches apart from heartbeats, and the simultaneous start of 1,000 nodes |
 | | [connection-sharing.md](connection-sharing.md) | Sockets that grow with nodes, and not with pairs of threads |
 | | [failure-detection.md](failure-detection.md) | Fast failover without false suspicions, with 1,000 nodes on one controller |
 | | [link-failure-detector.md](link-failure-detector.md) | One detector for partitions, packet loss and MTU black holes, and takeovers by better connected controllers |
@@ -45,6 +46,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | Requests | [io-layer.md](io-layer.md) | The event loop, sockets and TLS |
 | | [baseline.md](baseline.md) | The first figures, and the gain since the tag `baseline` |
 | | [hot-path.md](hot-path.md) | CPU per request, and the gain of each change |
+| | [library-replacements.md](library-replacements.md) | The gain of each piece of code that replaces a library |
 | | [batching.md](batching.md) | Timed rounds and loop periods below saturation, and how a thread recognizes a closed loop |
 | | [append-path.md](append-path.md) | Loop pacing, packed rounds, deadlines, and randomized trials of each change |
 | | [relayed-replication.md](relayed-replication.md) | One target relays a round to the other two |

@@ -43,3 +43,18 @@ A range now reports `awaits_index`. The controller had compared the text of its 
 
 ## The rig
 
+The machine was shared, and had a load of 40 to 110 on its 32 cores, so these times are upper bounds. Three changes to the rig itself preceded the second column:
+the controller and etcd have four cores that no stub uses, a process has 10 stub targets instead of 100, and each process has its own loopback address. Without the first two, one run collapsed:
+the controller got a quarter of a core, and each late process made 100 targets late at once.
+
+| Recovery, one run each | Before | After |
+| --- | --- | --- |
+| A paused gateway | 2.7 s | 3.4 s |
+| A lost rack | 7.2 s | 6.3 s |
+| That rack returns | 14.2 s | 3.3 s |
+| A new controller: every range serves; the health is `ok` | Not recorded; 16.2 s | 5.3 s; **14.9 s** |
+| All gateways restart: every range serves | Not within 30 s | **11.0 s** |
+| A new controller assigns every range | 21.0 s | 12.8 s |
+
+In the second column, the stubs got about five of their twelve cores during the controller's start, and the controller excluded some for their late probes. 17 of the restarted gateways found no free port,
+so the ranges awaited them for the last 2 s. Two further runs did not complete their set-up, with four cores in all.

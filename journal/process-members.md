@@ -79,7 +79,7 @@ The times include the status command, which is polled. Each column is one run.
 | A new controller assigns every range | 37.8 s | 25.4 s | 35.6 s |
 | The controller's cores in the steady state | 0.57 | 0.40 | 0.41 |
 
-**Two goals are missed on this machine, and the last two changes show no gain beyond the noise.** During the restart, the single etcd member got 0.8 cores and served 860 requests/s, of which 770 were periodic
+[A later profile](control-plane-recovery.md) found the cause, and that of the weakness below. **Two goals are missed on this machine, and the last two changes show no gain beyond the noise.** During the restart, the single etcd member got 0.8 cores and served 860 requests/s, of which 770 were periodic
 polls, and the controller got 0.7 cores. Once every gateway was back, 720 assignments took 7 to 9 s. A run on an idle machine must show how much of that is the product's.
 The next candidates are the targets' polls of etcd's member list (320/s), and the ten seconds of doubled intervals with which each term starts, because an unheard node counts as overdue.
 
