@@ -64,6 +64,9 @@ records come from eight sources. Placing a member where its victim is would halv
 The final code has three alternating runs in [the manual](../docs/performance.md#erasure-coding). With three quarters of the benchmark's capacity, on a loaded machine, the rows
 `coded-expiry`, `coded-mixed` and `coded-random` wrote 4.66, **5.94** and 6.97 drive bytes per user byte, for goals of 4.8, 5.9 and 7.0. With the whole capacity, `mixed` wrote 5.62.
 
+The final peak at twice the data follows the CPU time, which is 770 µs per append against 560 with replicas. Its profile is flat: socket copies take 8%, the parity's arithmetic and comparison
+at most 2.4%, and the second CRC of its inputs 0.9%.
+
 These earlier runs were on a loaded machine too:
 
 | Run | Result |
@@ -98,14 +101,22 @@ third of that load. These are single runs of 30 to 50 s on four shared cores, in
 | 1 MiB | 8+2 | 300 | 26; 28 | 13.8 s; 6.3 s |
 | 1 MiB | Three replicas at that fill | 300 | 33 | 5.4 s |
 | 4 MiB | 8+2 | 600 | 20 | 0.39 s |
+| 1 MiB, with the final [write queue](write-queue.md), at a load average of 150 | 8+2 | 300 | 26 | 6.1 s |
+| 1,040 KiB, the same | 8+2 | 300 | 28 | 1.4 s |
 
-A zone of 1 MiB holds 15 chunks of 64 KiB, and `fill` omits its empty end of 6%. So the data took 92% of the zones, and the floors another 5%. GC copied 25 bytes for each one that it freed, and its
+A zone of 1 MiB holds 15 chunks of 64 KiB, and `fill` omits its empty end of 6%. So the data took 92% of the zones, and the floors another 5%. GC wrote over 20 bytes for each user byte, and its
 rate was about the offered one. Writes therefore stood in a backlog of 2 to 3 s. The longest waits were mostly duplicates, which lost their position in the queue when their twin was admitted.
 Replicas have the same limit, and `cluster up` [avoids that zone size](gc-traffic.md#zone-size).
+Nothing in coding was changed for this, and a cluster that full still has no bound on its waits if clients offer more than GC frees.
+
+With 9+3 and twice the data on 48 targets of 176 zones in 16 failure domains, a destroyed target was repaired within 6 s beside 400 appends/s, and the longest wait was 0.32 s.
 
 ## With coding off
 
-After the split of `garbage_collector.cc` and the first table's changes, 24 simulator seeds, half of them with `--full`, had the same event counts and virtual times as before. No timed comparison was made.
+After the split of `garbage_collector.cc` and the first table's changes, 24 simulator seeds, half of them with `--full`, had the same event counts and virtual times as before.
+
+No commit differs from the release only by coding. In a profile of the main job with replicas, the functions that exist for coding, `RedundancyScheme` included, have 36 of the
+servers' 46,774 samples, or 0.08%. That omits what the compiler has inlined.
 
 ## Ranges
 
