@@ -8,4 +8,4 @@
 and the lifecycle worker now counts a change of that time as progress. The HTTP server's limit still ends a stalled sender, and the body of a dead
 gateway still expires. Staging single chunks would not suffice: 96 KiB take 12 minutes at the documented minimum rate.
 
-**Test.** `SlowBodyTest` in `tests/simulation/tests/slow_body_test.cc`.
+**Test.** `SlowBodyTest` in `tests/simulation/tests/requests/slow_body_test.cc`.

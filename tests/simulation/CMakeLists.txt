@@ -6,7 +6,7 @@ target_link_libraries(zonestore_simulation PUBLIC zonestore_controller zonestore
 add_executable(zonestore_simulator main.cc ${PROJECT_SOURCE_DIR}/src/allocator.cc)
 target_link_libraries(zonestore_simulator PRIVATE zonestore_simulation absl::failure_signal_handler)
 
-file(GLOB test_sources CONFIGURE_DEPENDS tests/*.cc)
+file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS tests/*.cc)
 add_executable(simulation_test ${test_sources} ${PROJECT_SOURCE_DIR}/src/allocator.cc)
 target_link_libraries(simulation_test PRIVATE zonestore_simulation zonestore_test_support)
 

@@ -1,6 +1,6 @@
-#include <gtest/gtest-spi.h>
 
 #include "cluster/node_id.h"
+#include "simulation/tests/known_issue.h"
 #include "simulation/tests/scenario_fixture.h"
 
 namespace zonestore::simulation {
@@ -280,7 +280,6 @@ TEST_P(ManyDomainReadinessTest, ReadyWithoutEtcdAndAThirdOfTheDomains) {
   expect_all_ready();
 }
 
-// An expected failure: journal/bugs/partitioned-gateway-stays-ready.md
 class ReadinessKnownIssueTest : public GatewayReadinessTest {
  protected:
   ReadinessKnownIssueTest() : GatewayReadinessTest(/*gateway_count=*/3, /*failure_domain_count=*/7) {}
@@ -297,7 +296,8 @@ TEST_P(ReadinessKnownIssueTest, UnreadyWithoutControllersEtcdAndMostDomainsAltho
   simulator.run_for(20s);
   for (Node* gateway : gateways) {
     expect_complete_trip({.gateway = gateway});
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_unready_threads(*gateway), 0), "Which is: 2");
+    EXPECT_KNOWN_ISSUE("bugs/partitioned-gateway-stays-ready.md", EXPECT_EQ(count_unready_threads(*gateway), 0),
+                       "Which is: 2");
   }
 }
 

@@ -1,7 +1,7 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/runner/test_harness.h"
+#include "simulation/tests/known_issue.h"
 #include "simulation/tests/scenario_seed.h"
 #include "simulation/workload/workload.h"
 
@@ -114,7 +114,6 @@ TEST_F(DeletedTripsTest, TombstonesGuardARecreatedBucketAfterMerges) {
   EXPECT_EQ(start_append_only_trip({kMainBucket, "new"}).outcome, Outcome::kSucceeded);
 }
 
-// An expected failure: journal/bugs/recreated-bucket-forgets-trips.md
 TEST_F(DeletedTripsTest, FreedTombstonesStopAppendOnlyCredentialsInARecreatedBucket) {
   fill_cluster();
   const ObjectName deleted_name = names.front();
@@ -123,7 +122,8 @@ TEST_F(DeletedTripsTest, FreedTombstonesStopAppendOnlyCredentialsInARecreatedBuc
   recreate_bucket();
   EXPECT_TRUE(start_append_only_trip(deleted_name).has_error(ErrorCode::kNoSpace));
   const Response response = start_append_only_trip({kMainBucket, "new"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(response.error.value_or(Error()).message, ""), "DeleteBucket has freed the keys");
+  EXPECT_KNOWN_ISSUE("bugs/recreated-bucket-forgets-trips.md", EXPECT_EQ(response.error.value_or(Error()).message, ""),
+                     "DeleteBucket has freed the keys");
 }
 
 class SplitDeletedTripsTest : public DeletedTripsTest {
@@ -194,14 +194,13 @@ TEST_F(SplitDeletedTripsTest, DeleteBucketDuringASplitFreesTheTombstones) {
   EXPECT_LE(get_fill(), kMaxEmptyFill / 5);
 }
 
-// An expected failure: journal/bugs/tombstones-keep-cluster-full.md
 TEST_F(DeletedTripsTest, TombstonesOfALiveBucketKeepTheirSpace) {
   fill_cluster();
   delete_trips();
   simulator.run_for(40s);
   const double fill = get_fill();
   EXPECT_LT(fill, 0.3);  // The records of the trips are freed.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(fill, kMaxEmptyFill), "kMaxEmptyFill");
+  EXPECT_KNOWN_ISSUE("bugs/tombstones-keep-cluster-full.md", EXPECT_LE(fill, kMaxEmptyFill), "kMaxEmptyFill");
 }
 
 }  // namespace

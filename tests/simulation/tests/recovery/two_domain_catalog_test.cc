@@ -1,6 +1,6 @@
-#include <gtest/gtest-spi.h>
 
 #include "cluster/coordinator_keys.h"
+#include "simulation/tests/known_issue.h"
 #include "simulation/tests/rebuild_fixture.h"
 
 namespace zonestore::simulation {
@@ -110,7 +110,6 @@ TEST_F(TwoDomainCatalogTest, RemovalThatARebuildCouldUndoIsNotVisible) {
   }
 }
 
-// Expected failures: journal/bugs/refused-bucket-change-stops-reads.md
 using CatalogKnownIssueTest = TwoDomainCatalogTest;
 
 TEST_F(CatalogKnownIssueTest, InterruptedChangeStopsReadsOfTheSettings) {
@@ -118,8 +117,8 @@ TEST_F(CatalogKnownIssueTest, InterruptedChangeStopsReadsOfTheSettings) {
   run_until_etcd_changes();
   disconnect_target();
   const Result<uint64_t> version = get_settings_version(kTemporaryBucket);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(version) << version.error().message,
-                          "the bucket is not yet recorded on the drives");
+  EXPECT_KNOWN_ISSUE("bugs/refused-bucket-change-stops-reads.md", EXPECT_TRUE(version) << version.error().message,
+                     "the bucket is not yet recorded on the drives");
   set_target_links(LinkState::kConnected);
   EXPECT_TRUE(get_settings_version(kTemporaryBucket));
 }
@@ -130,8 +129,9 @@ TEST_F(CatalogKnownIssueTest, InterruptedRemovalStopsListBuckets) {
   run_until_etcd_changes();
   disconnect_target();
   const Result<size_t> bucket_count = count_buckets();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(bucket_count) << bucket_count.error().message,
-                          "cannot confirm that etcd has the current buckets");
+  EXPECT_KNOWN_ISSUE("bugs/refused-bucket-change-stops-reads.md",
+                     EXPECT_TRUE(bucket_count) << bucket_count.error().message,
+                     "cannot confirm that etcd has the current buckets");
   set_target_links(LinkState::kConnected);
   EXPECT_TRUE(count_buckets());
 }

@@ -1,11 +1,10 @@
-// Expected failures. Each test fails once its bug is fixed; then remove its EXPECT_NONFATAL_FAILURE and move it.
-
-#include <gtest/gtest-spi.h>
+// Expected failures. Each test fails once its bug is fixed; then remove its EXPECT_KNOWN_ISSUE and move it.
 
 #include <ranges>
 
 #include "format/zone_header.h"
 #include "simulation/tests/high_fill_fixture.h"
+#include "simulation/tests/known_issue.h"
 #include "simulation/tests/scenario_fixture.h"
 
 namespace zonestore::simulation {
@@ -44,7 +43,6 @@ class ThreeDomainKnownIssueTest : public ScenarioTest {
   Node& target = *cluster.get_nodes(Role::kTarget).front();
 };
 
-// journal/bugs/failover-needs-three-domains.md
 TEST_F(ThreeDomainKnownIssueTest, FailoverWithTwoDomainsStopsReadsOfTheLastWrite) {
   append_chunks(1);
   Node& owner = get_gateway(/*is_owner=*/true);
@@ -52,12 +50,12 @@ TEST_F(ThreeDomainKnownIssueTest, FailoverWithTwoDomainsStopsReadsOfTheLastWrite
   owner.process.start_process();
   target.process.crash_process();
   const std::string read_error = retry_request(trip, RequestKind::kRead);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_error, ""), "the key's last write still needs three copies");
+  EXPECT_KNOWN_ISSUE("bugs/failover-needs-three-domains.md", EXPECT_EQ(read_error, ""),
+                     "the key's last write still needs three copies");
   target.process.start_process();
   expect_complete_trip();
 }
 
-// journal/bugs/offline-zones-stop-deletes.md
 TEST_F(ThreeDomainKnownIssueTest, FaultsWhileTheLogHoldsTheLastZoneStopDeletes) {
   const std::vector<ObjectName> names = fill_cluster();
   simulator.run_for(5s);
@@ -89,10 +87,9 @@ TEST_F(ThreeDomainKnownIssueTest, FaultsWhileTheLogHoldsTheLastZoneStopDeletes) 
   const std::string reason = delete_error.contains("no reply") ? describe_problems() : delete_error;
   // Either the recovery or, after it, the log lacks a zone.
   const char* expected_reason = reason.contains("have free zones") ? "have free zones" : "has free_zone_count=0";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(delete_error, "") << reason, expected_reason);
+  EXPECT_KNOWN_ISSUE("bugs/offline-zones-stop-deletes.md", EXPECT_EQ(delete_error, "") << reason, expected_reason);
 }
 
-// journal/bugs/offline-zones-stop-deletes.md
 TEST_F(ThreeDomainKnownIssueTest, OfflineZonesStopDeletesOnAFullCluster) {
   std::vector<ObjectName> names = fill_cluster();
   simulator.run_for(5s);
@@ -105,8 +102,8 @@ TEST_F(ThreeDomainKnownIssueTest, OfflineZonesStopDeletesOnAFullCluster) {
   EXPECT_THAT(status.problems(),
               testing::Contains(testing::Property(&pb::ClusterStatus::Problem::remedy,
                                                   testing::HasSubstr("Add drives until three failure domains"))));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_all_deleted) << describe_problems(),
-                          "fewer than three responsive failure domains have free zones");
+  EXPECT_KNOWN_ISSUE("bugs/offline-zones-stop-deletes.md", EXPECT_TRUE(are_all_deleted) << describe_problems(),
+                     "fewer than three responsive failure domains have free zones");
 }
 
 // All but 16 empty zones of the first target go offline while it runs.
@@ -159,14 +156,13 @@ class OfflineEmptyZonesKnownIssueTest : public ScenarioTest {
   Node* crashed_target = nullptr;
 };
 
-// journal/bugs/offline-zones-count-as-free.md
 TEST_F(OfflineEmptyZonesKnownIssueTest, WritesStopOnANearlyEmptyClusterUntilATargetReturns) {
   overwrite_during_crash();
   simulator.run_for(1min);
   const std::string error = overwrite_object();
   // Either the recovery or, after it, the log lacks a zone.
   const char* expected_reason = error.contains("failing over") ? "target0 has free_zone_count=0" : "have free zones";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), expected_reason);
+  EXPECT_KNOWN_ISSUE("bugs/offline-zones-count-as-free.md", EXPECT_EQ(error, ""), expected_reason);
   expect_complete_trip();
   crashed_target->process.start_process();
   EXPECT_EQ(overwrite_object(), "");
@@ -192,7 +188,8 @@ class LoadKnownIssueTest : public HighFillTest {
     process.deliver_input([&] { load.spawn(overwrite_objects(duration, put_interval)); });
     simulator.run_until([&] { return longest_wait > kMaxWait || load.empty(); }, 2 * duration);
     process.deliver_input([&] { load.cancel_tasks(); });
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(to_seconds(longest_wait), to_seconds(kMaxWait)), "longest_wait");
+    EXPECT_KNOWN_ISSUE("bugs/long-waits-at-high-fill.md", EXPECT_LE(to_seconds(longest_wait), to_seconds(kMaxWait)),
+                       "longest_wait");
   }
 };
 
@@ -210,7 +207,6 @@ class HighFillKnownIssueTest : public LoadKnownIssueTest {
   }
 };
 
-// journal/bugs/long-waits-at-high-fill.md
 // The clients repeat the writes of the outage.
 TEST_F(HighFillKnownIssueTest, WritesWaitOverTenSecondsAfterAPowerLoss) {
   constexpr Duration kOutageDuration = 20s;

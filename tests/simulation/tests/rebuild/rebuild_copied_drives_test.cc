@@ -1,8 +1,7 @@
 // Rebuilds in which the targets of at least three failure domains have copies instead of their original drives.
 
-#include <gtest/gtest-spi.h>
-
 #include "cluster/coordinator_keys.h"
+#include "simulation/tests/known_issue.h"
 #include "simulation/tests/rebuild_fixture.h"
 
 namespace zonestore::simulation {
@@ -132,12 +131,12 @@ TEST_F(CopiedDrivesTest, RehearsalThatStaysInServiceRefusesOnlyItsOwnRehearsals)
   expect_rebuild_from(originals);
 }
 
-// Expected failure: journal/bugs/rebuild-believes-copied-drives.md
 TEST_F(CopiedDrivesTest, RebuildAcceptsOldCopiesOfAllDrives) {
   const Images copies = copy_drives(targets);
   append_chunks(3);
   restart_cluster(copies);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_rebuild_error(), "") << "no refusal", "no refusal");
+  EXPECT_KNOWN_ISSUE("bugs/rebuild-believes-copied-drives.md", EXPECT_NE(get_rebuild_error(), "") << "no refusal",
+                     "no refusal");
 }
 
 }  // namespace

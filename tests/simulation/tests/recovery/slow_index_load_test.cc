@@ -1,6 +1,6 @@
-#include <gtest/gtest-spi.h>
 
 #include "cluster/coordinator_keys.h"
+#include "simulation/tests/known_issue.h"
 #include "simulation/tests/rebuild_fixture.h"
 
 namespace zonestore::simulation {
@@ -100,7 +100,7 @@ TEST_F(DeleteDuringIndexLoadTest, LogSegmentWithoutChunksDelaysItForOnlyOneLoad)
   const uint64_t epoch = cluster.read_roots().at(0).epoch();
   const double wait_seconds = measure_failover();
   EXPECT_EQ(cluster.read_roots().at(0).epoch(), epoch + 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(wait_seconds, 10), "wait_seconds");
+  EXPECT_KNOWN_ISSUE("bugs/deletes-wait-for-the-index.md", EXPECT_LE(wait_seconds, 10), "wait_seconds");
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
-#include <gtest/gtest-spi.h>
 
 #include "simulation/runner/coordinator_loss.h"
+#include "simulation/tests/known_issue.h"
 #include "simulation/tests/scenario_fixture.h"
 
 namespace zonestore::simulation {
@@ -403,8 +403,7 @@ TEST_P(DeadZoneTest, LastIntactCopyIsKept) {
   if (GetParam() == kMinClusterVersion) {
     expect_trip_on_drive(*holders[2]);
   } else {
-    // An expected failure: journal/stale-drive-readmission.md#what-remains
-    EXPECT_NONFATAL_FAILURE(expect_trip_on_drive(*holders[2]), "changed_zone_ids");
+    EXPECT_KNOWN_ISSUE("stale-drive-readmission.md", expect_trip_on_drive(*holders[2]), "changed_zone_ids");
   }
 }
 

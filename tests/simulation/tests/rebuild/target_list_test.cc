@@ -1,8 +1,7 @@
 // Targets that join or leave a cluster before it loses etcd.
 
-#include <gtest/gtest-spi.h>
-
 #include "cluster/coordinator_keys.h"
+#include "simulation/tests/known_issue.h"
 #include "simulation/tests/rebuild_fixture.h"
 #include "target/target_node.h"
 
@@ -227,11 +226,11 @@ TEST_F(ExpansionTest, TargetsThatMountTooLateForTheRebuildKeepTheirZones) {
   expect_new_targets_to_await_another_rebuild();
 }
 
-// Expected failure: journal/bugs/rebuild-with-outdated-count.md
 TEST_F(ExpansionTest, DeclaredLossAcceptsAnExpansionThatNoPresentDriveSaw) {
   lose_all_targets_that_saw_the_expansion();
   options.declares_loss = true;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_rebuild_error(), "") << "no refusal", "no refusal");
+  EXPECT_KNOWN_ISSUE("bugs/rebuild-with-outdated-count.md", EXPECT_NE(get_rebuild_error(), "") << "no refusal",
+                     "no refusal");
 }
 
 TEST_F(ExpansionTest, RebuildRefusesCopiesFromBeforeIt) {
@@ -463,14 +462,13 @@ TEST_F(ExpansionTest, UnmountedTargetsThatAwaitedInitAreIncompleteAfterARestore)
 
 using ExpansionKnownIssueTest = ExpansionTest;
 
-// Expected failure: journal/bugs/old-drive-lists-removed-targets.md
 TEST_F(ExpansionKnownIssueTest, DriveThatMissedTwoRebuildsMakesARemovedTargetMissing) {
   remove_target_after_a_rebuild();
   rebuild_with_declared_loss();
   lose_coordinator();
   start_nodes(old_targets);
   options.accepts_old_drives = true;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_rebuild_error(), ""), "(target3)");
+  EXPECT_KNOWN_ISSUE("bugs/old-drive-lists-removed-targets.md", EXPECT_EQ(get_rebuild_error(), ""), "(target3)");
 }
 
 // The last two targets first start after etcd was restored from a snapshot.

@@ -1,7 +1,7 @@
-#include <gtest/gtest-spi.h>
 
 #include "base/probe.h"
 #include "simulation/faults/fault_injector.h"
+#include "simulation/tests/known_issue.h"
 #include "simulation/tests/scenario_fixture.h"
 #include "target/target_node.h"
 
@@ -215,17 +215,18 @@ TEST_F(AwaitedTargetTest, DisksThatAreMountedLateAreAwaited) {
 
 class AwaitedTargetKnownIssueTest : public AwaitedTargetTest {
  protected:
-  void TearDown() override { EXPECT_NONFATAL_FAILURE(AwaitedTargetTest::TearDown(), "not linearizable"); }
+  void TearDown() override {
+    EXPECT_KNOWN_ISSUE("bugs/one-replaced-drive-needs-operator.md", AwaitedTargetTest::TearDown(), "not linearizable");
+  }
 };
 
-// journal/bugs/one-replaced-drive-needs-operator.md
 TEST_F(AwaitedTargetKnownIssueTest, TwoRollbacksAndALateMountLoseWrites) {
   roll_back_target(0);
   roll_back_target(1);
   for (SimulatedMedia& drive : targets[2]->drives) images.insert_or_assign(&drive, drive.take_snapshot());
   destroy_target(*targets[2]);
   start_nodes_except({});
-  EXPECT_NONFATAL_FAILURE(expect_complete_trip(), "trip_size");
+  EXPECT_KNOWN_ISSUE("bugs/one-replaced-drive-needs-operator.md", expect_complete_trip(), "trip_size");
   targets[2]->process.crash_process();
   roll_back_target(2);
   targets[2]->process.start_process();
@@ -259,13 +260,13 @@ TEST_F(AwaitedTargetTest, ReplacedDrivesAreAwaitedUntilTheyAreDeclaredLost) {
   expect_complete_trip();
 }
 
-// journal/bugs/late-mount-excuses-a-replica.md
 TEST_F(AwaitedTargetTest, TwoReplacedDrivesAreKnownToNeedAnOperator) {
   destroy_target(*targets[1]);
   destroy_target(*targets[2]);
   start_nodes_except({});
   simulator.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_remedies("target_awaited"), IsEmpty()), "zonestore declare-lost");
+  EXPECT_KNOWN_ISSUE("bugs/late-mount-excuses-a-replica.md", EXPECT_THAT(list_remedies("target_awaited"), IsEmpty()),
+                     "zonestore declare-lost");
 }
 
 TEST_F(AwaitedTargetTest, DrivesThatFailAtStartAreAwaitedUntilTheyAreReseated) {
