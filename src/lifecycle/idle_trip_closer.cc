@@ -13,6 +13,9 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kSampleInterval = 500ms;
+// An idle range writes no checkpoint by itself, so a crash would forget all of its writable time.
+constexpr Duration kMinCheckpointInterval = 30s;
+constexpr int kCheckpointsPerTimeout = 10;
 // About 25,000 objects per second.
 constexpr size_t kObjectsPerStep = 256;
 constexpr Duration kStepInterval = 10ms;
@@ -44,6 +47,7 @@ int64_t IdleTripCloser::get_max_close_after_ms() const {
 Task<> IdleTripCloser::track_writable_time() {
   bool is_refusing = true;
   int64_t clock_offset_ms = INT64_MIN;
+  Duration unsaved_time{};
   while (get_max_close_after_ms() > 0) {
     // Clients may retry rarely, so the absence of further refusals does not show that they have ended.
     if (is_refusing) is_refusing = !co_await probe_admission();
@@ -58,6 +62,12 @@ Task<> IdleTripCloser::track_writable_time() {
     clock_offset_ms = std::max(clock_offset_ms, runtime_.get_min_unix_time_ms() - monotonic_ms);
     const int64_t now_ms = monotonic_ms + clock_offset_ms;
     range_.get_writable_time().add_interval(now_ms - (elapsed / 1ms), now_ms, get_max_close_after_ms());
+    unsaved_time += elapsed;
+    if (unsaved_time <
+        std::max<Duration>(kMinCheckpointInterval, get_max_close_after_ms() * 1ms / kCheckpointsPerTimeout))
+      continue;
+    unsaved_time = {};
+    range_.request_checkpoint();
   }
 }
 

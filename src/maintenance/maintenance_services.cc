@@ -49,9 +49,11 @@ void MaintenanceServices::apply_directives(const pb::Directives& directives) {
   const pb::ClusterSpace& cluster = space_.get_cluster_space();
   segments_.placement.set_range_count(std::max(cluster.range_count(), cluster.gateway_thread_count()));
   const auto& full_backlog_ids = directives.full_backlog_bucket_ids();
+  event_limits_.full_backlog_ids.assign(full_backlog_ids.begin(), full_backlog_ids.end());
+  const uint64_t spare_bytes = space_.get_spare_bytes() / kReplicaCount / std::max(cluster.range_count(), 1U);
+  event_limits_.spare_bytes = std::max(spare_bytes, cluster.is_provisional() ? event_limits_.spare_bytes : 0);
   std::map<uint32_t, double> live_zones;
   for (const RangeMaintenance* range : ranges_) {
-    range->context_.range.set_full_backlog_ids({full_backlog_ids.begin(), full_backlog_ids.end()});
     for (const auto& [target_id, zone_count] : range->monitor_.get_last_scan().live_zones)
       live_zones[target_id] += zone_count;
   }

@@ -34,6 +34,7 @@ class MaintenanceServices final : public WriteAdmission, private WriteThrottle::
   }
   WriteQueue& get_write_queue() { return write_queue_; }
   KeepPolicy get_default_keep_policy() override { return {config_.lifecycle.day_length, &kept_trips_}; }
+  const EventLimits& get_event_limits() const override { return event_limits_; }
   Result<void> admit_ranges(uint32_t added_count) { return space_.admit_ranges(added_count); }
   LifecycleRuleCache& get_lifecycle_rules() { return lifecycle_rules_; }
   WebhookCache& get_webhooks() { return webhooks_; }
@@ -54,6 +55,7 @@ class MaintenanceServices final : public WriteAdmission, private WriteThrottle::
   KeptTripBudget kept_trips_{environment_.runtime, space_};
   LifecycleRuleCache lifecycle_rules_;
   WebhookCache webhooks_{environment_.runtime};
+  EventLimits event_limits_;
   Condition evacuation_ended_;
   std::vector<RangeMaintenance*> ranges_;  // In construction order.
   WriteQueue write_queue_{environment_.runtime, throttle_};

@@ -56,6 +56,8 @@ class SpaceMonitor {
   // Like exceeds_fill_ceiling(), but also true if the floors and the open segments leave GC too little garbage. Targets
   // with few zones reach that at a lower fill.
   bool exceeds_usable_capacity() const;
+  // By how much the live bytes can grow until then.
+  uint64_t get_spare_bytes() const;
   // Errors: kNoSpace, if the free zones cannot supply the first segments and the reserve of that many more ranges.
   Result<void> admit_ranges(uint32_t added_count);
 
@@ -93,6 +95,7 @@ class SpaceMonitor {
   };
 
   double get_garbage_fraction() const;
+  double get_usable_fraction() const;
   // Returns the free zones above the collect watermarks that some segment could use, relative to the capacity.
   double compute_surplus_fraction() const;
   TargetSpace get_target_space(uint32_t target_id);

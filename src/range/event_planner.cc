@@ -88,13 +88,13 @@ void EventPlanner::add_events(const RangeCall& call, uint64_t first_lsn, Mutatio
 
 bool EventPlanner::is_backlog_full(const pb::BucketPolicy& policy, const std::string& webhook) {
   if (const TimePoint now = services_.runtime.get_time(); now >= next_budget_time_) {
-    max_backlog_bytes_ = compute_index_budget(services_.targets, kMaxBacklogBytes);
+    max_backlog_bytes_ = std::max(compute_index_budget(services_.targets, kMaxBacklogBytes), limits_.spare_bytes);
     next_budget_time_ = now + kBudgetLifetime;
   }
   const EventBacklog& backlog = state_.get_event_backlog();
   return backlog.get_byte_count() >= max_backlog_bytes_ ||
          backlog.get_event_count({policy.bucket_id(), webhook}) >= get_max_backlog_count(policy.events()) ||
-         std::ranges::count(full_backlog_ids_, make_backlog_id(policy.bucket_id(), webhook)) > 0;
+         std::ranges::count(limits_.full_backlog_ids, make_backlog_id(policy.bucket_id(), webhook)) > 0;
 }
 
 }  // namespace zonestore

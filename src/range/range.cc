@@ -79,7 +79,7 @@ struct Range::Components {
                     std::bind_front(&Components::find_freeing_lsn, this)};
   CopyVerifier copy_verifier{services, std::bind_front(&Components::may_be_referenced, this)};
   RebuildGuard rebuild_guard{root_store, state, log};
-  EventPlanner event_planner{services, state};
+  EventPlanner event_planner{services, state, admission.get_event_limits()};
   RequestExecutor executor{runtime,       assigned_root.interval(),
                            admission,     state,
                            locks,         log_space,
@@ -353,10 +353,6 @@ void Range::request_checkpoint() { parts_->checkpointer.request_checkpoint(); }
 
 EventBacklog& Range::get_event_backlog() { return parts_->state.get_event_backlog(); }
 WritableTime& Range::get_writable_time() { return parts_->state.get_writable_time(); }
-
-void Range::set_full_backlog_ids(std::vector<uint64_t> ids) {
-  parts_->event_planner.set_full_backlog_ids(std::move(ids));
-}
 
 const pb::BucketPolicy& Range::get_bucket_policy(uint64_t bucket_id) const {
   return parts_->state.get_bucket_policy(bucket_id);

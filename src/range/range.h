@@ -76,8 +76,6 @@ class Range : public std::enable_shared_from_this<Range> {
   const std::map<uint64_t, pb::BucketPolicy>& get_bucket_policies() const;
   EventBacklog& get_event_backlog();
   WritableTime& get_writable_time();
-  // See EventPlanner.
-  void set_full_backlog_ids(std::vector<uint64_t> ids);
   // False if a write has been refused since `start_time`, or if one would be delayed for that long.
   bool has_accepted_writes(TimePoint start_time) const;
   // True for log and manifest segments that the root lists, or may soon list. They are neither collected nor repaired.

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/result.h"
+#include "range/event_limits.h"
 #include "range/keep_policy.h"
 #include "runtime/ready_or_task.h"
 #include "runtime/runtime.h"
@@ -66,6 +67,8 @@ class WriteAdmission {
                                                              WriteWindow::Turn& turn) = 0;
   // For a bucket without a setting.
   virtual KeepPolicy get_default_keep_policy() = 0;
+  // The reference stays valid, and shows later changes.
+  virtual const EventLimits& get_event_limits() const = 0;
 };
 
 }  // namespace zonestore

@@ -57,6 +57,18 @@ TEST_F(EventTest, BacklogSurvivesTheLogTheCheckpointAndARebuild) {
   EXPECT_EQ(get_backlog_count(), 0);
 }
 
+TEST_F(EventTest, BacklogMayUseTheSpaceOfGarbage) {
+  run_task(events.subscribe());
+  events.start_outage(1h);
+  // Every zone then holds a live object, so GC frees none until it has to.
+  for (int index = 0; index < 1200; ++index) {
+    put_object("garbage", kChunkSize / 2);
+    put_object(fmt::format("live{}{:x<900}", index, ""), 8);
+  }
+  run_task(events.wait_for_all_events());
+  EXPECT_THAT(events.get_checker().get_dropped_events(), IsEmpty());
+}
+
 class SplitEventTest : public EventTest {
  protected:
   SplitEventTest()
@@ -88,7 +100,7 @@ TEST_F(SplitEventTest, LimitHoldsForAllRangesTogether) {
 // The model has no closing by a timeout, so these tests observe it only through its event.
 class IdleTripTest : public EventTest {
  protected:
-  static constexpr Duration kCloseAfter = 60s;
+  static constexpr Duration kCloseAfter = 150s;
   static constexpr Duration kMaxDelay = 12s;  // A pass, and the time that failovers do not count.
 
   explicit IdleTripTest(const ClusterConfig& config = {.target_count = 3, .failure_domain_count = 3})
@@ -158,6 +170,14 @@ TEST_F(IdleTripTest, MovesOfTheRangeDoNotRestartTheTimeout) {
     simulator.run_for(5s);
   }
   expect_closing_after(kCloseAfter - 40s);
+}
+
+TEST_F(IdleTripTest, CrashOfAnIdleOwnerForgetsAtMostThirtySeconds) {
+  simulator.run_for(kCloseAfter - 5s);
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.crash_process();
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.start_process();
+  simulator.run_for(35s + kMaxDelay);
+  EXPECT_TRUE(is_closed());
 }
 
 // With a second range, only that one might refuse writes.
