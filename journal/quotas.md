@@ -68,8 +68,10 @@ A range keeps its flag after its last quota is removed, because clearing it woul
 
 Adding the metadata to the data would keep an object of 1,000 bytes out of a quota of 1,000. A second limit would need a second allowance and
 ledger. Instead a range charges the larger of its data and its metadata less 1 MiB, so a prefix takes at most about twice its quota.
-**Still not counted:** the key and the envelope that each append stores on the drives. With appends of one byte and a key of 1 KiB, that is over 1,000 times the
-data. Counting it needs each object's number of chunks, which the index does not store.
+**Still not counted:** the key and the envelope that each append stores on the drives. With appends of one byte and keys of 1 KB, the tester measured 2,300 bytes
+per counted byte and copy, and filled a cluster of 64 MiB per target in 19 s under a quota of 1 MB. Counting it needs each object's number of chunks, which the index does not store.
+A scan could count them, but would visit 23,000 chunks per trip, again at each delete. A count in memory would be lost with each move, which such a load causes.
+The fix is a chunk count in the object's entry.
 
 ## Measurements
 
