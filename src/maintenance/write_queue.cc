@@ -11,7 +11,6 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kCheckInterval = 25ms;
-constexpr Duration kMinRateInterval = 100ms;  // A shorter backlog is a burst, and is never shed.
 // Of one write. It equals the Retry-After of a 503. Clients that ignore that would otherwise use up the CPU.
 constexpr Duration kMinShedInterval = 1s;
 constexpr Duration kMinClaimWait = 200ms;  // A reservation of zones takes a round trip.
@@ -40,7 +39,7 @@ WriteQueue::Entry::Entry(WriteQueue& queue, const PendingWrite& write, Duration 
   history.arrival_time = std::min(history.arrival_time, start_time_);
   earliest_shed_time_ = write.may_be_shed ? history.shed_time + kMinShedInterval : TimePoint::max();
   if (queue.waiting_bytes_ == 0) {
-    queue.older_progress_ = queue.newer_progress_ = {queue.runtime_.get_time(), queue.served_bytes_};
+    queue.backlog_rate_ = {queue.runtime_.get_time(), kBacklogRatePeriod};
     queue.timer_needed_.notify_all();
   }
   queue.waiting_bytes_ += byte_count;
@@ -72,6 +71,7 @@ ReadyOrTask<Result<Semaphore::Permit>> WriteQueue::admit_write(const PendingWrit
   } else if (can_start_at_once(write)) {
     turn = take_turn(write);
     throttle_.spend_tokens(write.size.payload_bytes);
+    mean_rate_.add_bytes(runtime_.get_time(), get_request_cost(write.size.payload_bytes));
   }
   Semaphore::Permit claim = turn ? space.try_claim_space(write.size) : nullptr;
   if (!claim) return wait_for_admission(write, space, turn);
@@ -165,7 +165,8 @@ void WriteQueue::start_waiting_entries() {
     }
     entry->turn_ = take_turn(entry->write_);
     waiting_bytes_ -= entry->byte_count;
-    served_bytes_ += entry->byte_count;
+    backlog_rate_.add_bytes(now, entry->byte_count);
+    mean_rate_.add_bytes(now, entry->byte_count);
     waiting_.serve_next();
   }
 }
@@ -186,20 +187,14 @@ Task<> WriteQueue::run_timer() {
   }
 }
 
-double WriteQueue::measure_rate() {
-  const TimePoint now = runtime_.get_time();
-  if (now - newer_progress_.time >= kMinRateInterval)
-    older_progress_ = std::exchange(newer_progress_, {now, served_bytes_});
-  const Duration interval = now - older_progress_.time;
-  if (interval < kMinRateInterval) return 0;
-  return static_cast<double>(served_bytes_ - older_progress_.served_bytes) / to_seconds(interval);
-}
-
 void WriteQueue::shed_late_entries() {
-  const double rate = measure_rate();
-  // An owner that admits no writes is failing or recovering, not overloaded.
-  if (rate == 0 || static_cast<double>(waiting_bytes_) <= rate * to_seconds(get_queue_delay_limit(/*age=*/0s))) return;
   const TimePoint now = runtime_.get_time();
+  const double backlog_rate = backlog_rate_.measure_rate(now);
+  // An owner that admits no writes is failing or recovering, not overloaded.
+  if (backlog_rate == 0) return;
+  // A brief slowdown, such as a hedge, says little about the next second.
+  const double rate = std::max(backlog_rate, mean_rate_.measure_rate(now));
+  if (static_cast<double>(waiting_bytes_) <= rate * to_seconds(get_queue_delay_limit(/*age=*/0s))) return;
   const bool lacks_zones = token_delay_ > 0s;
   uint64_t bytes_ahead = 0;
   for (FairQueue::Entry* listed : waiting_.list_entries()) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "maintenance/arrival_times.h"
+#include "maintenance/byte_rate_meter.h"
 #include "maintenance/write_throttle.h"
 #include "protocol/write_grant.h"
 #include "range/write_admission.h"
@@ -76,10 +77,7 @@ class WriteQueue final : public WriteWindow {
   };
   using GrantMap = std::multimap<uint64_t, Grant>;  // By write id.
 
-  struct Progress {
-    TimePoint time;
-    uint64_t served_bytes = 0;
-  };
+  static constexpr Duration kBacklogRatePeriod = 100ms;  // A shorter backlog is a burst, and is never shed.
 
   GrantMap::node_type take_grant(uint64_t write_id);
   Task<Result<Semaphore::Permit>> wait_for_admission(PendingWrite write, ReservedSpace& space, Turn& turn);
@@ -90,8 +88,6 @@ class WriteQueue final : public WriteWindow {
   void release_bytes(uint64_t byte_count) override;
   void start_waiting_entries();
   Task<> run_timer();
-  // Returns the bytes per second that the current backlog has recently been served at, or 0 if that is unknown.
-  double measure_rate();
   void shed_late_entries();
   void record_admission(const PendingWrite& write);
   Error refuse_write(const PendingWrite& write);
@@ -104,10 +100,9 @@ class WriteQueue final : public WriteWindow {
   uint64_t window_bytes_ = kInitialWindowBytes;
   uint64_t admitted_bytes_ = 0;
   uint64_t admission_count_ = 0;
-  uint64_t waiting_bytes_ = 0;  // Of all entries.
-  uint64_t served_bytes_ = 0;   // Of the entries that have had their turn.
-  Progress older_progress_;
-  Progress newer_progress_;
+  uint64_t waiting_bytes_ = 0;                                           // Of all entries.
+  ByteRateMeter backlog_rate_{runtime_.get_time(), kBacklogRatePeriod};  // Since the queue was last empty.
+  ByteRateMeter mean_rate_{runtime_.get_time(), kMaxQueueDelay};         // Also of the writes that did not wait.
   Duration token_delay_{};  // Not zero while the next entry waits for tokens.
   Condition timer_needed_;
   GrantMap grants_;

@@ -130,11 +130,12 @@ class WriteSheddingTest : public WriteQueueTest {
       claim = co_await queue.admit_write(write, reserved, turn);
     } while (!claim && has_missed_turn(claim.error()));
     const Outcome outcome{has_error(claim, ErrorCode::kOverloaded), runtime.get_time() - start_time};
-    if (claim) co_await runtime.sleep_for(kServiceTime);
+    if (claim) co_await runtime.sleep_for(service_time);
     co_return outcome;
   }
   Task<> run_in_background(PendingWrite write) { co_await run_write(write); }
 
+  Duration service_time = kServiceTime;
   TaskScope scope;
 };
 
@@ -157,6 +158,16 @@ TEST_F(WriteSheddingTest, WriteThatCanBeServedInTimeIsNotRefused) {
   const Outcome outcome = runtime.run_task(run_write({.id = 1, .may_be_shed = true}));
   EXPECT_FALSE(outcome.is_shed);
   EXPECT_GT(outcome.wait, 800ms);
+}
+
+TEST_F(WriteSheddingTest, BriefSlowdownCausesNoRefusal) {
+  runtime.run_for(2500ms);
+  service_time = 5 * kServiceTime;
+  scope.spawn([this]() -> Task<> {
+    co_await runtime.sleep_for(200ms);
+    service_time = kServiceTime;
+  });
+  EXPECT_FALSE(runtime.run_task(run_write({.id = 1, .may_be_shed = true})).is_shed);
 }
 
 TEST_F(WriteSheddingTest, BacklogOfAnotherCredentialCausesNoRefusal) {
