@@ -233,8 +233,12 @@ Task<> LogSpace::open_segment(std::shared_ptr<WritableSegment> segment) {
     scope.spawn(request_zone(&replica));
   }
   scope.spawn([&]() -> Task<> {
-    co_await services_.runtime.sleep_for(targets.get_hedge_delay());
-    co_await services_.runtime.yield();  // If this thread was the slow one, the replies are already in its sockets.
+    const TimePoint start_time = services_.runtime.get_time();
+    for (bool may_be_queued = true; may_be_queued;) {
+      co_await services_.runtime.sleep_for(targets.get_hedge_delay());
+      co_await services_.runtime.yield();  // If this thread was the slow one, the replies are already in its sockets.
+      may_be_queued = targets.may_be_queued_locally(start_time);
+    }
     for (const uint32_t target_id : pending_target_ids) targets.suspect_target(target_id);
     demand_changed_.notify_all();
   });

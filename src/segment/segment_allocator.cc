@@ -44,6 +44,7 @@ Task<Result<AllocatedSegment>> SegmentAllocator::place_segment(pb::SegmentKind k
   Runtime& runtime = services_.runtime;
   const TimePoint deadline = runtime.get_time() + kAllocationTimeout;
   TimePoint hedge_time = runtime.get_time();
+  TimePoint attempt_time;
   std::string cause = "no reply from the targets";
   Condition progress;
   std::list<Attempt> attempts;
@@ -75,7 +76,10 @@ Task<Result<AllocatedSegment>> SegmentAllocator::place_segment(pb::SegmentKind k
     }
     if (is_full || runtime.get_time() >= deadline || (attempts.size() == kMaxAttemptCount && !has_viable_attempt))
       break;
-    if (runtime.get_time() >= hedge_time) {
+    if (runtime.get_time() >= hedge_time && has_viable_attempt &&
+        services_.targets.may_be_queued_locally(attempt_time)) {
+      hedge_time = runtime.get_time() + services_.targets.get_hedge_delay();
+    } else if (runtime.get_time() >= hedge_time) {
       if (has_viable_attempt) {
         ZS_PROBE("allocator.hedged");
         for (const auto& [target_id, replica] : attempts.back().pending_replicas)
@@ -89,6 +93,7 @@ Task<Result<AllocatedSegment>> SegmentAllocator::place_segment(pb::SegmentKind k
         // If only suspicions are in the way, a probe may clear them before the deadline.
         if (is_full || services_.placement.count_writable_domains() < kReplicaCount) break;
       } else if (attempts.size() < kMaxAttemptCount) {
+        attempt_time = runtime.get_time();
         start_attempt(attempts.emplace_back(), kind, *target_ids, hint, is_standby, progress);
       }
     }

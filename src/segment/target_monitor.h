@@ -32,6 +32,7 @@ class TargetMonitor {
       // Resets are also sent to silent targets, which may have recovered by the time that those fail.
       if (get_reply() || !std::is_same_v<Response, pb::ResetZoneResponse>)
         monitor_->record_outcome(target_id_, get_reply());
+      if (get_reply()) monitor_->answered_call_time_ = std::max(monitor_->answered_call_time_, start_time_);
       if (std::is_same_v<Response, pb::AllocateZoneResponse> && get_reply())
         monitor_->record_round_trip(monitor_->runtime_.get_time() - start_time_);
       Result<WithPayload<Response>> reply = parse_rpc_reply<Response>(std::move(get_reply()));
@@ -125,6 +126,11 @@ class TargetMonitor {
   bool is_slow(const pb::Replica& replica) const;
   bool is_suspected(const pb::Replica& replica) const { return is_suspected(replica.target_id()) || is_slow(replica); }
   TimePoint get_last_reply_time(uint32_t target_id) const;
+  // Returns true if no target has answered a call that started at `time` or later, and `time` is recent. A call of that
+  // time may then be in the queue of this gateway's own link, which a hedge would only lengthen.
+  bool may_be_queued_locally(TimePoint time) const {
+    return answered_call_time_ < time && runtime_.get_time() - time < kMaxLocalQueueDelay;
+  }
   // Sends a probe in the background, unless the target is suspected, or has replied or been probed since `time`.
   void request_reply_since(uint32_t target_id, TimePoint time);
   // Weaker evidence of a failure than a suspicion: placement and the log ignore it.
@@ -177,6 +183,7 @@ class TargetMonitor {
 
  private:
   static constexpr Duration kNotificationTimeout = 2s;
+  static constexpr Duration kMaxLocalQueueDelay = 500ms;
   static constexpr Duration kSupervisionInterval = 50ms;
   static constexpr Duration kUrgentSupervisionInterval = 10ms;
 
@@ -228,6 +235,7 @@ class TargetMonitor {
   std::unordered_map<uint32_t, TargetState> states_;
   boost::unordered_flat_map<std::pair<uint32_t, uint32_t>, RelayLink> relay_links_;  // By relay and target.
   TimePoint next_link_cleanup_time_;
+  TimePoint answered_call_time_;  // The latest start of a call that has been answered.
   Duration mean_supervised_duration_{};
   Duration mean_round_trip_{};  // Of allocations and probes.
   uint32_t range_count_ = 1;
