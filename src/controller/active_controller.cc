@@ -12,7 +12,7 @@
 #include "controller/drive_replacement_tracker.h"
 #include "controller/event_backlogs.h"
 #include "controller/fill_balance.h"
-#include "controller/starvation_detector.h"
+#include "controller/capacity_estimator.h"
 #include "controller/target_map.h"
 
 namespace zonestore {
@@ -83,7 +83,6 @@ Task<> ActiveController::manage_cluster() {
     state_.uptime += elapsed;
     if (election_.get_continuity_id() == 0) coordinator_outage_time_ = state_.uptime;
     detector_.check_members(elapsed);
-    detect_starved_threads(state_, elapsed);
     if (has_standby_) election_.set_sampled_addresses(link_sampler_.sample_addresses(state_, election_.get_links()));
     publish_targets(state_);
     assigner_.assign_ranges();
@@ -242,8 +241,6 @@ void ActiveController::record_report(Member& member, const pb::HeartbeatRequest&
   for (const pb::RangeReport& range : request.report().ranges()) assigner_.record_report(member, range);
   if (member.role != pb::NODE_ROLE_TARGET) {
     member.gc = request.report().gc();
-    const auto& addresses = request.report().backlogged_addresses();
-    member.backlogged_addresses.assign(addresses.begin(), addresses.end());
     if (is_first_report) state_.assignment_needed.notify_all();
     return;
   }

@@ -108,11 +108,12 @@ void BalancePlanner::plan_memory_move() {
   const ResourceUsage& mean = model_.get_mean();
   const auto get_memory = [&](MemberId thread) { return model_.get_gateway_mean(thread.node_id).index_bytes; };
   const auto& [destination, usage] = *std::ranges::min_element(model_.get_threads(), {}, [&](const auto& thread) {
-    return std::tuple(thread.second.range_count > 0, get_memory(thread.first), thread.second.index_bytes);
+    return std::tuple(model_.get_load_share(thread.first) < 1, thread.second.range_count > 0, get_memory(thread.first), thread.second.index_bytes);
   });
   const auto get_rank = [&](const RangeEntry& range) {
     return std::pair(get_memory(range.get_owner_id()), range.report.index_bytes());
   };
+  if (model_.get_load_share(destination) < 1) return;
   const double max_load = std::max(config_.min_thread_load, kTargetLoadRatio * mean.load);
   const double max_memory =
       std::max(kMaxMemoryRatio * mean.index_bytes, static_cast<double>(config_.merge_index_bytes));
@@ -149,22 +150,30 @@ ResourceUsage BalancePlanner::get_usage(const RangeEntry& range) const {
   return usage;
 }
 
-bool BalancePlanner::plan_load_move(MemberId source) {
-  const auto& threads = model_.get_threads();
-  const auto& [destination, usage] =
-      *std::ranges::min_element(threads, {}, [](const auto& thread) { return thread.second.load; });
-  const double source_load = threads.at(source).load;
-  double best_peak = kRequiredLoadRatio * source_load;
+// A thread that has been saturated gets no more than it has served, even from one that is overloaded.
+bool BalancePlanner::is_improvement(MemberId source, MemberId destination, double destination_load) const {
+  return destination_load / model_.get_load_share(destination) < kRequiredLoadRatio * model_.get_scaled_load(source) &&
+         (destination == source || destination_load < state_.members.at(destination).capacity.load);
+}
+
+bool BalancePlanner::plan_load_move(MemberId source, double max_load_ratio) {
+  double best_peak = kRequiredLoadRatio * model_.get_scaled_load(source);
   const RangeEntry* best = nullptr;
+  MemberId best_destination;
   for (const RangeEntry* range : get_rebalanceable_ranges(source)) {
-    const double destination_load = usage.load + get_usage(*range).load;
-    const double peak = std::max(source_load - get_usage(*range).load, destination_load);
-    if (peak < best_peak && destination_load <= config_.overload_ratio * model_.get_mean().load) {
+    const double load = get_usage(*range).load;
+    const auto& [destination, usage] = *std::ranges::min_element(model_.get_threads(), {}, [&](const auto& thread) {
+      return (thread.second.load + load) / model_.get_load_share(thread.first);
+    });
+    const double peak = std::max(model_.get_scaled_load(source, -load), model_.get_scaled_load(destination, load));
+    if (peak < best_peak && is_improvement(source, destination, usage.load + load) &&
+        usage.load + load <= max_load_ratio * model_.get_fair_load(destination)) {
       best_peak = peak;
       best = range;
+      best_destination = destination;
     }
   }
-  if (best != nullptr) add_move(*best, destination);
+  if (best != nullptr) add_move(*best, best_destination);
   return best != nullptr && planned_range_ids_.contains(best->root.range_id());
 }
 
@@ -201,16 +210,17 @@ BalancePlanner::Destinations BalancePlanner::choose_destinations(const std::vect
   }
   // Among idle threads, the thread index comes first, so that a few partitions reach different gateways.
   std::set<std::tuple<double, uint32_t, MemberId>> candidates;
-  for (const auto& [id, usage] : remainder.get_threads()) candidates.emplace(usage.load, id.thread_index, id);
+  for (const auto& [id, usage] : remainder.get_threads()) candidates.emplace(usage.load - model_.get_fair_load(id), id.thread_index, id);
 
   max_count = std::min(max_count, window.size() + load_range_limit_ - std::min(load_range_limit_, range_count_));
   Destinations destinations;
-  for (const auto& [base_load, thread_index, id] : candidates) {
-    if (!destinations.threads.empty() && base_load >= destinations.level) break;
+  double total_share = 0;
+  for (const auto& [excess_load, thread_index, id] : candidates) {
+    if (!destinations.threads.empty() && remainder.get_scaled_load(id) >= destinations.level) break;
     destinations.threads.push_back(id);
-    destinations.base_loads.push_back(base_load);
-    total_load += base_load;
-    destinations.level = total_load / static_cast<double>(destinations.threads.size());
+    total_load += destinations.base_loads.emplace_back(remainder.get_threads().at(id).load);
+    total_share += model_.get_load_share(id);
+    destinations.level = total_load / total_share;
     if (destinations.threads.size() == max_count || destinations.level <= kTargetLoadRatio * model_.get_mean().load)
       break;
   }
@@ -224,13 +234,16 @@ void BalancePlanner::plan_repartition(MemberId source, const std::vector<uint64_
       choose_destinations(window, std::clamp<size_t>(sample_count / kMinSamplesPerChild, 2, kMaxChildCount));
   RangeChange change{.range_ids = window};
   std::multimap<double, size_t, std::greater<>> child_indexes;  // By descending load.
-  for (KeyPartition& partition : partition_keys(key_loads, destinations.base_loads)) {
+  std::vector<double> occupied_loads = destinations.base_loads;  // With the part of the level that exceeds the share.
+  for (size_t index = 0; index < occupied_loads.size(); ++index)
+    occupied_loads[index] += destinations.level * (1 - model_.get_load_share(destinations.threads[index]));
+  for (KeyPartition& partition : partition_keys(key_loads, occupied_loads)) {
     child_indexes.emplace(partition.load, change.children.size());
     change.children.push_back({.start_key = std::move(partition.first_key), .load = partition.load});
   }
   change.children.front().start_key = state_.ranges.at(window.front()).root.interval().start();
   for (size_t rank = 0; const auto& [load, child_index] : child_indexes) {
-    if (load + destinations.base_loads[rank] > kRequiredLoadRatio * model_.get_threads().at(source).load) return;
+    if (!is_improvement(source, destinations.threads[rank], load + destinations.base_loads[rank])) return;
     change.children[child_index].owner = destinations.threads[rank++];
   }
   add_change(std::move(change));
@@ -255,7 +268,7 @@ bool BalancePlanner::is_rebalanceable(uint64_t range_id) const {
   const RangeEntry& range = state_.ranges.at(range_id);
   const ResourceUsage usage = get_range_usage(range);
   return usage.index_bytes <= kMaxReloadBytesPerSecond * to_seconds(range.meter.get_measured_time()) ||
-         usage.load >= kUrgentRangeLoadRatio * model_.get_mean().load;
+         usage.load >= kUrgentRangeLoadRatio * model_.get_fair_load(range.get_owner_id());
 }
 
 std::vector<const RangeEntry*> BalancePlanner::get_rebalanceable_ranges(MemberId owner) const {

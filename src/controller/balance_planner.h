@@ -32,8 +32,9 @@ class BalancePlanner {
   // owner room for it.
   void reserve_growth(MemberId source);
   double get_reserved_load(uint64_t range_id) const;
-  // Moves one whole range away from `source`. Returns false if no move lowers the peak load enough.
-  bool plan_load_move(MemberId source);
+  // Moves one whole range away from `source`, to a thread that then has at most `max_load_ratio` times its fair load.
+  // Returns false if no move lowers the peak load enough.
+  bool plan_load_move(MemberId source, double max_load_ratio);
   // Returns the fewest adjacent ranges, around the busiest one of `source`, that a repartition can bring close to the
   // mean load. It is more than one only if the range count is near its limit.
   std::vector<uint64_t> choose_window(MemberId source) const;
@@ -43,9 +44,9 @@ class BalancePlanner {
 
  private:
   struct Destinations {
-    std::vector<MemberId> threads;   // By ascending base load.
+    std::vector<MemberId> threads;   // By descending headroom.
     std::vector<double> base_loads;  // Without the ranges of the window.
-    double level = 0;                // The load of each thread after a perfect division.
+    double level = 0;                // The scaled load of each thread after a perfect division.
   };
 
   ResourceUsage get_usage(const RangeEntry& range) const;
@@ -54,6 +55,7 @@ class BalancePlanner {
   bool is_rebalanceable(uint64_t range_id) const;
   std::vector<const RangeEntry*> get_rebalanceable_ranges(MemberId owner) const;
   Destinations choose_destinations(const std::vector<uint64_t>& window, size_t max_count) const;
+  bool is_improvement(MemberId source, MemberId destination, double destination_load) const;
   void add_move(const RangeEntry& range, MemberId destination);
   void add_change(RangeChange change);
 

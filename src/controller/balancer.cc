@@ -1,9 +1,11 @@
 #include "controller/balancer.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/log.h"
 #include "cluster/placeable_space.h"
+#include "controller/capacity_estimator.h"
 #include "controller/cluster_summary.h"
 #include "protocol/fill_ceiling.h"
 #include "protocol/keys.h"
@@ -19,6 +21,9 @@ constexpr Duration kIntervalPerRange = 80us;  // Each round visits every range s
 constexpr int kBurstRoundCount = 5;
 constexpr Duration kSampleTimeout = 300ms;
 constexpr int kAscendingKeyRoundsPerPeriod = 4;
+constexpr int kSaturationRoundsPerPeriod = 2;
+constexpr double kSignificantGainRatio = 1.1;
+constexpr Duration kMinReliefDuration = 15s;
 constexpr Duration kSplitRetryDelay = 20s;
 constexpr double kColdLoadRatio = 0.1;
 
@@ -28,8 +33,10 @@ Task<> Balancer::balance_ranges() {
   Runtime& runtime = state_.environment.runtime;
   TaskScope changes;
   while (true) {
-    co_await runtime.sleep_for(std::max(config_.interval, kIntervalPerRange * std::ssize(state_.ranges)));
+    const Duration interval = std::max(config_.interval, kIntervalPerRange * std::ssize(state_.ranges));
+    co_await runtime.sleep_for(interval);
     co_await runtime.wait_for_step();  // Each step visits every range.
+    estimate_capacities(state_, interval);
     const ClusterSummary summary = summarize_cluster(state_);
     is_above_fill_ceiling_ = exceeds_fill_ceiling(make_cluster_space(state_, summary));
     co_await runtime.wait_for_step();
@@ -61,7 +68,7 @@ bool Balancer::has_space_backlog() const {
 bool Balancer::may_repartition(MemberId source) const {
   const Member* member = find_value(state_.members, source);
   return member != nullptr &&
-         (member->utilization == pb::THREAD_UTILIZATION_HIGH || (!is_above_fill_ceiling_ && !has_space_backlog()));
+         (member->utilization == pb::THREAD_UTILIZATION_HIGH || member->capacity.is_saturated || (!is_above_fill_ceiling_ && !has_space_backlog()));
 }
 
 // Closing a range writes a checkpoint, and so does opening one. Those have reserved zones, in three failure domains.
@@ -81,13 +88,19 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
   if (overload_detector_.detect_owner_change()) rate_limit_time_ = optional_rate_limit_time_ = {};
   std::vector<Overload> overloads = overload_detector_.find_overloads(model);
   if (has_space_backlog()) {
-    std::erase_if(overloads, [](const Overload& overload) { return overload.cause != Overload::Cause::kSevere; });
+    std::erase_if(overloads, [](const Overload& overload) { return !is_urgent(overload.cause); });
   }
   const auto is_rate_limited = [&](Duration rate_limit_time, Duration period) {
     return rate_limit_time > state_.uptime + (kBurstRoundCount - 1) * period;
   };
   if (is_rate_limited(optional_rate_limit_time_, config_.optional_rebalance_period))
     std::erase_if(overloads, [](const Overload& overload) { return overload.has_spare_capacity; });
+  // In a closed loop, some thread is always saturated. Relieving it is worthwhile if that raises the total load, or
+  // leaves none saturated.
+  if (std::ranges::any_of(overloads, &Overload::is_near_peak)) saturation_time_ = state_.uptime;
+  if (model.get_total_load() > kSignificantGainRatio * peak_round_load_ || state_.uptime - saturation_time_ > kMinReliefDuration) peak_rate_limit_time_ = {};
+  if (is_rate_limited(peak_rate_limit_time_, config_.optional_rebalance_period))
+    std::erase_if(overloads, [](const Overload& overload) { return overload.is_near_peak; });
   if (!is_rate_limited(rate_limit_time_, config_.rebalance_period)) co_await plan_load_changes(planner, overloads);
   co_await state_.environment.runtime.wait_for_step();
   planner->plan_size_splits();
@@ -99,27 +112,37 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
 Task<> Balancer::plan_load_changes(BalancePlanner* planner, std::vector<Overload> overloads) {
   std::set<Overload::Cause> causes;
   bool has_optional_change = false;
-  for (const auto& [source, cause, has_spare_capacity] : overloads) {
+  bool has_peak_change = false;
+  for (const auto& [source, cause, has_spare_capacity, is_near_peak] : overloads) {
     if (cause != Overload::Cause::kSevere && planner->get_changed_range_count() >= kMaxChangedRangeCount) continue;
     co_await state_.environment.runtime.wait_for_step();
     const size_t change_count = planner->get_changes().size();
     planner->reserve_growth(source);
     const auto is_overloaded = [&] { return overload_detector_.is_overloaded(planner->get_model(), source); };
-    while (is_overloaded() && planner->plan_load_move(source)) continue;
-    if (is_overloaded() && planner->get_changes().size() == change_count && may_repartition(source))
+    while (is_overloaded() && planner->plan_load_move(source, config_.overload_ratio)) continue;
+    if (is_overloaded() && (planner->get_changes().size() == change_count || cause == Overload::Cause::kSaturation) && may_repartition(source))
       co_await plan_repartition(planner, source);
+    // If its load is indivisible, an overloaded owner is still better than a saturated one.
+    if (cause == Overload::Cause::kSaturation && !is_near_peak && planner->get_changes().size() == change_count)
+      planner->plan_load_move(source, /*max_load_ratio=*/INFINITY);
     overload_detector_.record_attempt(source);
     if (planner->get_changes().size() == change_count) continue;
     causes.insert(cause);
     has_optional_change |= has_spare_capacity;
+    has_peak_change |= is_near_peak;
   }
   if (causes.empty()) co_return;
   overload_detector_.record_round(causes);
-  const bool follows_keys = causes == std::set{Overload::Cause::kAscendingKeys};
-  rate_limit_time_ = std::max(rate_limit_time_, state_.uptime) +
-                     (config_.rebalance_period / (follows_keys ? kAscendingKeyRoundsPerPeriod : 1));
-  if (has_optional_change)
-    optional_rate_limit_time_ = std::max(optional_rate_limit_time_, state_.uptime) + config_.optional_rebalance_period;
+  const auto count_round = [&](Duration& rate_limit_time, Duration period) {
+    rate_limit_time = std::max(rate_limit_time, state_.uptime) + period;
+  };
+  int rounds_per_period = causes.contains(Overload::Cause::kSaturation) ? kSaturationRoundsPerPeriod : 1;
+  if (causes == std::set{Overload::Cause::kAscendingKeys}) rounds_per_period = kAscendingKeyRoundsPerPeriod;
+  count_round(rate_limit_time_, config_.rebalance_period / rounds_per_period);
+  if (has_optional_change) count_round(optional_rate_limit_time_, config_.optional_rebalance_period);
+  if (!has_peak_change) co_return;
+  count_round(peak_rate_limit_time_, config_.optional_rebalance_period);
+  peak_round_load_ = std::max(planner->get_model().get_total_load(), peak_rate_limit_time_ > state_.uptime + config_.optional_rebalance_period ? peak_round_load_ : 0);
 }
 
 Task<> Balancer::plan_repartition(BalancePlanner* planner, MemberId source) {

@@ -37,6 +37,9 @@ class Balancer {
   Duration split_retry_time_{};  // Set by an owner that had no zones for more ranges.
   Duration rate_limit_time_{};   // Each round advances it by rebalance_period.
   Duration optional_rate_limit_time_{};
+  Duration peak_rate_limit_time_{};  // The same for the overloads with is_near_peak.
+  double peak_round_load_ = 0;       // The total load at the last round for one of them.
+  Duration saturation_time_{};       // The last uptime with such an overload.
   bool is_above_fill_ceiling_ = false;
 };
 

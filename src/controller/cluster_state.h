@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <compare>
+#include <limits>
 #include <map>
 #include <optional>
 #include <set>
@@ -29,11 +30,19 @@ struct MemberId {
 
 enum class Liveness : uint8_t { kUnknown, kUp, kDown };  // kUnknown: neither heard nor timed out in this term.
 
+// What a gateway thread has shown that it can serve. See estimate_capacities().
+struct ThreadCapacity {
+  double load = std::numeric_limits<double>::infinity();
+  double load_share = 1;  // The load that it should get, relative to that of a thread without a limit.
+  bool is_saturated = false;
+  Duration delayed_duration{};  // The time for which its requests were delayed, less the other time.
+  Duration limit_time{};        // The uptime at which load_share last fell from 1.
+  Duration doubling_time{};     // Of `load`, while the thread is not saturated.
+};
+
 // A target, or one thread of a gateway, whose threads share their heartbeats. Its times are values of
 // ClusterState::uptime.
 struct Member {
-  double get_delay_us() const { return round_trip_us + lateness_us; }
-
   MemberId id;
   pb::NodeRole role = pb::NODE_ROLE_GATEWAY;
   uint64_t boot_id = 0;
@@ -46,9 +55,7 @@ struct Member {
   double round_trip_us = 0;                     // A moving geometric mean over its heartbeats. 0 if unknown.
   Duration last_lateness{};
   double lateness_us = 0;  // A moving mean of the time by which its heartbeats exceed their interval.
-  // Its delay is far above that of the median gateway thread. Heartbeats wait in the same queues as requests, whether
-  // the processor or the link is the limit.
-  bool is_slow = false;
+  Duration queue_delay{};  // See NodeReport.
   bool is_reported = false;   // A peer has reported it as unresponsive since its last heartbeat.
   size_t reporter_count = 0;  // The nodes that still do.
   Duration down_duration{};
@@ -60,11 +67,7 @@ struct Member {
   bool has_failed_call = false;    // A call of this controller did not reach it. See LinkSampler.
   bool lacks_coordinator = false;  // Its gateway cannot reach etcd, although this controller can.
 
-  double load_penalty = 0;         // Added to the load of a slow gateway thread, as a multiple of the mean load.
-  bool is_starved = false;         // It loses its ranges, and gets none. See detect_starved_threads().
-  Duration starvation_evidence{};  // The time for which it was slow and delayed requests, less the other time.
-  Duration starvation_time{};      // When is_starved was last set.
-  Duration exclusion_duration{};
+  ThreadCapacity capacity;
   // After it has lost a stalled range, other gateways are preferred as owners until this time.
   Duration avoidance_end_time{};
   Duration avoidance_duration{};
@@ -75,8 +78,6 @@ struct Member {
   uint64_t report_count = 0;
   bool is_departing = false;
   std::vector<std::string> unresponsive_addresses;
-  std::vector<std::string> backlogged_addresses;
-  std::vector<std::string> late_owner_addresses;
   pb::ThreadUtilization utilization = pb::THREAD_UTILIZATION_UNKNOWN;
   pb::GcSummary gc;
   pb::MapVersion reported_version;  // The map whose topology its last report reflects.
@@ -152,6 +153,7 @@ struct RangeEntry {
   uint32_t stall_count = 0;            // Consecutive epochs that ended in a stall.
   uint32_t abort_count = 0;            // Consecutive epochs that their owner ended.
   uint64_t failed_epoch = 0;           // The last one that was counted.
+  uint64_t revoked_epoch = 0;          // Its owner was too slow to close a range, so this epoch fails over.
   std::optional<MemberId> next_owner;  // Set while a failover is in progress.
   bool is_changing = false;            // A move, split or merge is in progress.
 };

@@ -19,6 +19,10 @@ struct BalancerConfig {
   double min_thread_load = 100;
   double overload_ratio = 1.18;
   Duration overload_duration = 2s;
+  // A thread is saturated once its requests have waited far longer than the others' for saturation_duration. It is then
+  // overloaded at a lower ratio, and at once.
+  Duration saturation_duration = 1s;
+  double saturated_overload_ratio = 1.08;
   // After an initial burst, load causes at most one round of changes in this time.
   Duration rebalance_period = 4s;
   // The same for threads with spare capacity, whose requests gain nothing from a change until the load grows.
@@ -64,8 +68,6 @@ struct ControllerConfig {
   // Both double with each consecutive attempt.
   Duration stall_timeout = 7s;
   Duration partitioned_stall_timeout = 1s;
-  // A slow gateway thread loses its ranges after it has delayed requests for this long.
-  Duration starvation_timeout = 2s;
 
   // How long every range must report full redundancy before a stale drive may be erased.
   Duration drive_release_delay = 3s;

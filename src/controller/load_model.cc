@@ -48,7 +48,7 @@ std::set<uint32_t> find_stalling_gateways(const ClusterState& state) {
 
 bool can_own_ranges(const ClusterState& state, const Member& member) {
   return member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_excluded &&
-         !member.is_starved && !member.is_departing && !state.nodes.at(member.id.node_id).record.is_draining();
+         !member.is_departing && !state.nodes.at(member.id.node_id).record.is_draining();
 }
 
 double get_assignable_thread_bytes(const NodeEntry& gateway) {
@@ -78,7 +78,7 @@ LoadModel::LoadModel(const ClusterState& state, bool includes_impaired, size_t m
     } else if (can_own_ranges(state, member)) {
       classes[stalling_ids.contains(id.node_id) ? 1 : 0].push_back(id);
     } else if (member.role == pb::NODE_ROLE_GATEWAY && member.liveness == Liveness::kUp && !member.is_excluded &&
-               !member.is_starved && !member.is_departing) {
+               !member.is_departing) {
       classes[state.is_overdue(member) ? kOverdueClass + 1 : 3].push_back(id);
     }
   }
@@ -98,13 +98,10 @@ LoadModel::LoadModel(const ClusterState& state, bool includes_impaired, size_t m
     }
     accumulate_usage(mean_, get_range_usage(range), 1 / static_cast<double>(threads_.size()));
   }
-  const auto owner_count = static_cast<double>(std::min(threads_.size(), max_owner_count));
-  const double mean_range_load = mean_.load *= static_cast<double>(threads_.size()) / owner_count;
-  for (const auto& [id, usage] : threads_) {
-    const double penalty = state.members.at(id).load_penalty * mean_range_load;
-    add_usage(id, {.load = penalty});
-    mean_.load += penalty / owner_count;
-  }
+  double total_share = 0;
+  for (const auto& [id, usage] : threads_) total_share += get_load_share(id);
+  total_load_ = mean_.load * static_cast<double>(threads_.size());
+  mean_.load = total_load_ / std::min(total_share, static_cast<double>(max_owner_count));
 }
 
 ResourceUsage LoadModel::get_gateway_mean(uint32_t node_id) const {
@@ -135,7 +132,8 @@ const LoadModel::Candidate& LoadModel::find_candidate(uint32_t node_id, const Ga
   const double gateway_cost = compute_cost(get_gateway_mean(node_id), mean_);
   for (auto thread = threads_.lower_bound({node_id, 0}); thread != threads_.end() && thread->first.node_id == node_id;
        ++thread) {
-    const double cost = compute_cost(thread->second, mean_) + gateway_cost;
+    // The constant stands for the range, which also weighs more on a thread with a small share.
+    const double cost = (1 + compute_cost(thread->second, mean_) + gateway_cost) / get_load_share(thread->first);
     if (thread->second.range_count < static_cast<double>(max_ranges_per_thread) && (!best.thread || cost < best.cost))
       best = {max_ranges_per_thread, thread->first, cost};
   }

@@ -35,8 +35,16 @@ class LoadModel {
   explicit LoadModel(const ClusterState& state, bool includes_impaired = false, size_t max_owner_count = SIZE_MAX);
 
   const std::map<MemberId, ResourceUsage>& get_threads() const { return threads_; }
-  // Includes the ranges that still need an owner.
+  // Includes the ranges that still need an owner. The load is that of a thread with a full share.
   const ResourceUsage& get_mean() const { return mean_; }
+  double get_total_load() const { return total_load_; }
+  // Returns the load that `thread` would have if all were divided by ThreadCapacity::load_share.
+  double get_fair_load(MemberId thread) const { return get_load_share(thread) * mean_.load; }
+  double get_load_share(MemberId thread) const { return state_->members.at(thread).capacity.load_share; }
+  // Returns the load of `thread`, with `added_load`, divided by its share. It is comparable to the mean load.
+  double get_scaled_load(MemberId thread, double added_load = 0) const {
+    return (threads_.at(thread).load + added_load) / get_load_share(thread);
+  }
   ResourceUsage get_gateway_mean(uint32_t node_id) const;
   // Returns the index bytes that may still be assigned to the gateway, which may be negative.
   double get_free_memory(uint32_t node_id) const;
@@ -66,6 +74,7 @@ class LoadModel {
   std::map<MemberId, ResourceUsage> threads_;
   std::map<uint32_t, Gateway> gateways_;  // Sums over threads_.
   ResourceUsage mean_;
+  double total_load_ = 0;
 };
 
 }  // namespace zonestore

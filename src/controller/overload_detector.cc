@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/log.h"
-
 namespace zonestore {
 namespace {
 
@@ -18,25 +16,8 @@ constexpr int kSpareCapacityDurationFactor = 3;
 constexpr double kUndelayedRoundCount = 3;
 constexpr double kMaxRecentRoundCount = 11;
 constexpr Duration kRoundLifetime = 5min;
-
-constexpr double kPenaltyStep = 0.25;
-constexpr double kMaxPenalty = 0.75;
-constexpr Duration kPenaltyStepLifetime = 10min;
-
-// Load counts only the requests that reach an owner, so it hides the demand that waits in other gateways. This returns
-// the owners for which over a tenth of the threads have such a backlog, or none if a quarter of all owners do.
-std::set<std::string> find_backlogged_addresses(const ClusterState& state, const LoadModel& model) {
-  const size_t thread_count = model.get_threads().size();
-  std::map<std::string_view, size_t> report_counts;
-  std::set<std::string> addresses;
-  for (const auto& [id, usage] : model.get_threads()) {
-    for (const std::string& address : state.members.at(id).backlogged_addresses) {
-      if (10 * ++report_counts[address] > thread_count) addresses.insert(address);
-    }
-  }
-  if (4 * addresses.size() > thread_count) addresses.clear();
-  return addresses;
-}
+constexpr Duration kPeakHalfLife = 5min;
+constexpr double kNearPeakRatio = 0.9;
 
 }  // namespace
 
@@ -51,6 +32,7 @@ bool OverloadDetector::detect_owner_change() {
 std::vector<Overload> OverloadDetector::find_overloads(const LoadModel& model) {
   const Duration elapsed = std::min(state_.uptime - std::exchange(update_time_, state_.uptime), 2 * config_.interval);
   recent_round_count_ = std::max(0.0, recent_round_count_ - (to_seconds(elapsed) / to_seconds(kRoundLifetime)));
+  peak_load_ = std::max(model.get_total_load() / static_cast<double>(model.get_threads().size()), peak_load_ * std::exp2(-to_seconds(elapsed) / to_seconds(kPeakHalfLife)));
   std::erase_if(threads_, [&](const auto& entry) { return !state_.members.contains(entry.first); });
 
   std::set<MemberId> growing_threads;
@@ -61,22 +43,27 @@ std::vector<Overload> OverloadDetector::find_overloads(const LoadModel& model) {
   for (const auto& [id, usage] : model.get_threads()) {
     const std::optional<Overload::Cause> cause = classify_thread(model, id, elapsed);
     const bool has_spare_capacity = state_.members.at(id).utilization == pb::THREAD_UTILIZATION_LOW;
-    if (cause != Overload::Cause::kSevere && growing_threads.contains(id) && is_overloaded(model, id)) {
+    if (!is_urgent(cause) && growing_threads.contains(id) && is_overloaded(model, id)) {
       overloads.push_back({id, Overload::Cause::kAscendingKeys, has_spare_capacity});
+    } else if (cause == Overload::Cause::kSaturation) {
+      const double capacity = state_.members.at(id).capacity.load;
+      const bool is_near_peak = capacity > kNearPeakRatio * peak_load_ && usage.load < config_.overload_ratio * model.get_mean().load;
+      overloads.push_back({.thread = id, .cause = *cause, .is_near_peak = is_near_peak});
     } else if (cause) {
-      overloads.push_back({id, *cause, has_spare_capacity && cause != Overload::Cause::kSaturation});
+      overloads.push_back({id, *cause, has_spare_capacity});
     }
   }
   std::ranges::sort(overloads, std::greater(),
-                    [&](const Overload& overload) { return model.get_threads().at(overload.thread).load; });
-  if (state_.uptime >= settled_time_) update_penalties(model, elapsed);
+                    [&](const Overload& overload) { return model.get_scaled_load(overload.thread); });
   return overloads;
 }
 
 bool OverloadDetector::is_overloaded(const LoadModel& model, MemberId thread) const {
-  const double mean = model.get_mean().load;
-  return model.get_threads().at(thread).load >
-         std::max({config_.min_thread_load, config_.overload_ratio * mean, mean + (kNoiseFactor * std::sqrt(mean))});
+  const double load = model.get_threads().at(thread).load;
+  const double fair_load = model.get_fair_load(thread);
+  if (state_.members.at(thread).capacity.is_saturated) return load > config_.saturated_overload_ratio * fair_load;
+  return load > std::max({config_.min_thread_load, config_.overload_ratio * fair_load,
+                          fair_load + (kNoiseFactor * std::sqrt(fair_load))});
 }
 
 void OverloadDetector::record_round(const std::set<Overload::Cause>& causes) {
@@ -96,12 +83,12 @@ std::optional<Overload::Cause> OverloadDetector::classify_thread(const LoadModel
     thread.evidence_seconds = std::max(0.0, thread.evidence_seconds - to_seconds(elapsed));
     return std::nullopt;
   }
-  const double ratio = model.get_threads().at(id).load / model.get_mean().load;
+  const double ratio = model.get_scaled_load(id) / model.get_mean().load;
   thread.overload_duration += elapsed;
   thread.evidence_seconds += to_seconds(elapsed) * std::pow((ratio - 1) / (config_.overload_ratio - 1), 2);
-  if (ratio >= kSevereOverloadRatio) return Overload::Cause::kSevere;
+  if (model.get_threads().at(id).load >= kSevereOverloadRatio * model.get_mean().load) return Overload::Cause::kSevere;
+  if (state_.members.at(id).capacity.is_saturated) return Overload::Cause::kSaturation;
   if (state_.uptime < settled_time_) return std::nullopt;
-  if (thread.has_new_penalty) return Overload::Cause::kSaturation;
   const double required_seconds =
       to_seconds(config_.overload_duration) * std::exp2(recent_round_count_ - kUndelayedRoundCount);
   const int duration_factor =
@@ -110,30 +97,6 @@ std::optional<Overload::Cause> OverloadDetector::classify_thread(const LoadModel
       thread.evidence_seconds < required_seconds)
     return std::nullopt;
   return Overload::Cause::kPersistent;
-}
-
-void OverloadDetector::update_penalties(const LoadModel& model, Duration elapsed) {
-  double common_penalty = kMaxPenalty;  // It changes no thread's share.
-  for (const auto& [id, usage] : model.get_threads()) {
-    common_penalty = std::min(common_penalty, state_.members.at(id).load_penalty);
-  }
-  const std::set<std::string> backlogged_addresses = find_backlogged_addresses(state_, model);
-  for (const auto& [id, usage] : model.get_threads()) {
-    Member& member = state_.members.at(id);
-    ThreadState& thread = threads_[id];
-    member.load_penalty = std::max(0.0, member.load_penalty - common_penalty -
-                                            (kPenaltyStep * to_seconds(elapsed) / to_seconds(kPenaltyStepLifetime)));
-    // Saturation shows a lower capacity only once the thread has no more than its share of the load.
-    const bool is_saturated = usage.load > config_.min_thread_load && !is_overloaded(model, id) &&
-                              (member.is_slow || backlogged_addresses.contains(member.address));
-    thread.saturation_duration = is_saturated ? thread.saturation_duration + elapsed : Duration();
-    if (thread.saturation_duration < config_.overload_duration || member.load_penalty + kPenaltyStep > kMaxPenalty)
-      continue;
-    member.load_penalty += kPenaltyStep;
-    thread = {.has_new_penalty = true};
-    log_info("address={} is saturated, with heartbeat_delay_us={:.0f}: load_penalty={:.2f}", member.address,
-             member.get_delay_us(), member.load_penalty);
-  }
 }
 
 }  // namespace zonestore

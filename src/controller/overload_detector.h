@@ -12,14 +12,20 @@ struct Overload {
   enum class Cause : uint8_t {
     kSevere,         // The thread has twice the mean load.
     kAscendingKeys,  // Its load is about to exceed the limit.
-    kSaturation,     // Its load_penalty has just grown.
+    kSaturation,     // Its requests wait.
     kPersistent,
   };
 
   MemberId thread;
   Cause cause = Cause::kPersistent;
   bool has_spare_capacity = false;
+  // It is saturated at about the highest load that the others have served, so they may have no headroom.
+  bool is_near_peak = false;
 };
+
+inline bool is_urgent(std::optional<Overload::Cause> cause) {
+  return cause == Overload::Cause::kSevere || cause == Overload::Cause::kSaturation;
+}
 
 // Decides which gateway threads should give up load (journal/range-balancing.md).
 class OverloadDetector {
@@ -28,7 +34,7 @@ class OverloadDetector {
 
   // Returns whether the number of threads that can own ranges has changed. Earlier rounds then no longer count.
   bool detect_owner_change();
-  // Returns the busiest thread first. It also updates Member::load_penalty, which the next model includes.
+  // Returns the busiest thread first.
   std::vector<Overload> find_overloads(const LoadModel& model);
   bool is_overloaded(const LoadModel& model, MemberId thread) const;
 
@@ -41,11 +47,8 @@ class OverloadDetector {
   struct ThreadState {
     Duration overload_duration{};    // Without interruption.
     double evidence_seconds = 0;     // Time above the limit, weighted by the excess, less the time below it.
-    Duration saturation_duration{};  // Without interruption.
-    bool has_new_penalty = false;
   };
 
-  void update_penalties(const LoadModel& model, Duration elapsed);
   std::optional<Overload::Cause> classify_thread(const LoadModel& model, MemberId id, Duration elapsed);
 
   ClusterState& state_;
@@ -55,6 +58,7 @@ class OverloadDetector {
   Duration settled_time_{};
   size_t owner_count_ = 0;
   double recent_round_count_ = 0;
+  double peak_load_ = 0;  // A decaying maximum of the mean load.
 };
 
 }  // namespace zonestore

@@ -52,8 +52,7 @@ ThreadCounts count_threads(const ClusterState& state) {
   for (const auto& [id, member] : state.members) {
     if (member.role != pb::NODE_ROLE_GATEWAY) continue;
     ++thread_count;
-    if (member.liveness != Liveness::kUp || member.is_departing || member.is_excluded || member.is_starved ||
-        state.is_overdue(member))
+    if (member.liveness != Liveness::kUp || member.is_departing || member.is_excluded ||  state.is_overdue(member))
       ++absent_count;
   }
   return {thread_count, absent_count};
@@ -96,8 +95,6 @@ std::vector<RangeEntry*> OwnerSelection::select_owners(std::vector<RangeEntry*> 
       if (selected.size() == std::min(max_count, ranges.size())) return selected;
     }
   }
-  // A range fits on no other thread, and a slow owner is better than none.
-  for (auto& [id, member] : state_.members) member.is_starved = false;
   return selected;
 }
 

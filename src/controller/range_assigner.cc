@@ -23,6 +23,8 @@ constexpr Duration kPassIntervalPerRange = 10us;
 constexpr Duration kOpenTimeout = 400ms;
 constexpr int kMaxOpenAttempts = 3;
 constexpr Duration kCloseTimeout = 10s;
+// The same for an owner with a reduced share. Its backlog grows meanwhile, and a failover needs nothing from it.
+constexpr Duration kSlowOwnerCloseTimeout = 2s;
 // How long a range may be absent from its owner's reports, or closed for a change that waits for other ranges.
 constexpr Duration kConfirmationTimeout = 800ms;
 constexpr uint64_t kMaxMissedReports = 3;
@@ -61,6 +63,18 @@ void avoid_owner(Member& owner, Duration uptime) {
   if (uptime - owner.avoidance_end_time > kMaxAvoidanceDuration) owner.avoidance_duration = {};
   owner.avoidance_duration = std::clamp(2 * owner.avoidance_duration, kMinAvoidanceDuration, kMaxAvoidanceDuration);
   owner.avoidance_end_time = uptime + owner.avoidance_duration;
+}
+
+void revoke_ranges(ClusterState& state, MemberId owner_id) {
+  Member* owner = find_value(state.members, owner_id);
+  if (owner == nullptr || !can_commit_records(state)) return;
+  ZS_PROBE("controller.ranges_revoked");
+  log_warning("address={} is too slow to close a range, and loses all its ranges", owner->address);
+  owner->capacity.load /= 2;
+  owner->capacity.load_share /= 2;
+  for (auto& [range_id, range] : state.ranges) {
+    if (range.get_owner_id() == owner_id) range.revoked_epoch = range.root.epoch();
+  }
 }
 
 pb::RangeOwner make_owner(const Member& member) {
@@ -121,7 +135,8 @@ RangeAssigner::Failure RangeAssigner::detect_failure(const RangeEntry& range) co
   if (!range.root.has_owner()) return awaits_change ? Failure::kNone : Failure::kNoOwner;
   const Member* owner = state_.find_owner(range);
   if (owner == nullptr && awaits_restarted_thread(state_, range)) return Failure::kNone;
-  if (owner == nullptr || owner->liveness == Liveness::kDown || owner->is_excluded || owner->is_starved)
+  if (owner == nullptr || owner->liveness == Liveness::kDown || owner->is_excluded ||
+      range.revoked_epoch == range.root.epoch())
     return Failure::kOwnerFailed;
 
   const bool is_stopped = range.has_report() && range.report.state() == pb::RANGE_STATE_STOPPED;
@@ -348,8 +363,13 @@ Task<Result<pb::CloseRangeResponse>> RangeAssigner::close_range(uint64_t range_i
   request.set_range_id(range_id);
   request.set_epoch(range->root.epoch());
   request.set_added_range_count(added_range_count);
-  ZS_CO_ASSIGN(auto reply, co_await call_rpc(state_.environment.transport, range->root.owner().address(), kCloseRange,
-                                             request, kCloseTimeout));
+  const Member* owner = state_.find_owner(*range);
+  const MemberId owner_id = range->get_owner_id();
+  const bool is_slow = owner != nullptr && owner->capacity.load_share < 1;
+  auto result = co_await call_rpc(state_.environment.transport, range->root.owner().address(), kCloseRange, request,
+                                  is_slow ? kSlowOwnerCloseTimeout : kCloseTimeout);
+  if (is_slow && has_error(result, ErrorCode::kTimeout)) revoke_ranges(state_, owner_id);
+  ZS_CO_ASSIGN(auto reply, std::move(result));
   state_.install_root(reply.message.root(), reply.message.revision());
   co_return std::move(reply.message);
 }

@@ -72,7 +72,7 @@ struct GatewayNode::Components {
     pb::NodeReport report;
     host.fill_report(report);
     maintenance.fill_report(report);
-    for (const std::string& address : ranges.take_backlogged_addresses()) report.add_backlogged_addresses(address);
+    report.set_queue_delay_us(maintenance.get_write_queue().get_delay() / 1us);
     for (const std::string& address : ranges.take_late_owner_addresses()) report.add_late_owner_addresses(address);
     if (config.read_thread_cpu_time) {
       constexpr double kMaxSpareUtilization = 0.6;  // Above it, queueing shows in the latency.

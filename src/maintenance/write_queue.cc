@@ -128,6 +128,11 @@ WriteQueue::GrantMap::node_type WriteQueue::take_grant(uint64_t write_id) {
   return grant == grants_.end() || grant->first != write_id ? GrantMap::node_type() : grants_.extract(grant);
 }
 
+Duration WriteQueue::get_delay() {
+  const auto* entry = static_cast<const Entry*>(waiting_.find_next());
+  return entry == nullptr || token_delay_ > 0s ? Duration() : runtime_.get_time() - entry->start_time_;
+}
+
 bool WriteQueue::can_start_at_once(const PendingWrite& write) {
   const bool is_next = get_window_cost(write) == 0 ? token_delay_ == 0s : waiting_.find_next() == nullptr;
   return is_next && has_room_for(write) && throttle_.compute_delay(/*age=*/0s) == 0s;

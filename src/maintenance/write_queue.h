@@ -62,6 +62,8 @@ class WriteQueue final : public WriteWindow {
   void remove_grant(uint64_t write_id);
 
   void set_window_bytes(uint64_t byte_count) { window_bytes_ = byte_count; }
+  // Returns how long the next entry has waited, or 0 if it waits for tokens.
+  Duration get_delay();
   uint64_t get_admission_count() const { return admission_count_; }
 
   static constexpr Duration kGrantTimeout = 500ms;

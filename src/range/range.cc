@@ -91,8 +91,6 @@ struct Range::Components {
   pb::RangeState phase = pb::RANGE_STATE_RECOVERING;
   bool is_close_requested = false;
   Condition phase_changed{};
-  uint64_t request_count = 0;
-  uint64_t written_bytes = 0;
   KeySampler key_sampler{};
   TaskScope release_scope{};
 
@@ -279,8 +277,6 @@ void Range::start_operation(RangeOperation& operation) {
   } else if (Result<void> accepted = parts_->executor.accept_operation(operation); !accepted) {
     operation.finish(std::move(accepted));
   } else {
-    ++parts_->request_count;
-    parts_->written_bytes += operation.get_call().get_payload_size();
     parts_->key_sampler.observe_key(parts_->runtime, key);
     parts_->checkpointer.check_tail_bounds();
     parts_->executor.start_operation(operation);
@@ -331,8 +327,8 @@ pb::RangeReport Range::make_report() const {
     report.set_awaits_index(is_rewriting || !parts_->state.get_index().has_exact_usage());
     if (is_rewriting) report.set_stall_reason("the index is being rewritten to free zones");
   }
-  report.set_request_count(parts_->request_count);
-  report.set_written_bytes(parts_->written_bytes);
+  report.set_request_count(parts_->executor.get_request_count());
+  report.set_written_bytes(parts_->executor.get_written_bytes());
   report.set_higher_key_share(parts_->key_sampler.compute_higher_key_share());
   const ObjectIndex& index = parts_->state.get_index();
   const IndexStatistics statistics = index.get_statistics();

@@ -36,6 +36,9 @@ class RequestExecutor {
   // Requires: accept_operation() has succeeded.
   void start_operation(RangeOperation& operation);
 
+  // Both omit the attempts that the WriteQueue has refused, which measure their clients' retries and not the load.
+  uint64_t get_request_count() const { return request_count_; }
+  uint64_t get_written_bytes() const { return written_bytes_; }
   // Of the last write that got no space or no turn.
   TimePoint get_refusal_time() const { return refusal_time_; }
 
@@ -84,6 +87,8 @@ class RequestExecutor {
   // By a hash of the key: no mutation has joined its queue later, here or at an earlier owner.
   std::vector<TimePoint> queue_times_;
   TimePoint refusal_time_ = TimePoint::min();
+  uint64_t request_count_ = 0;
+  uint64_t written_bytes_ = 0;
   uint64_t active_request_count_ = 0;
   uint64_t active_payload_bytes_ = 0;
   IntrusiveList<RangeOperation> active_mutations_;  // Oldest first.

@@ -194,11 +194,11 @@ TEST_P(BalancerTest, MovesLoadAwayFromBackloggedOwnersUnlessMostAre) {
   set_uniform_load("");
   runtime_.run_for(60s);
   const auto epochs = read_epochs();
-  for (const auto& [address, gateway] : gateways_) workload_.backlogged_addresses.push_back(address);
+  for (const auto& [address, gateway] : gateways_) workload_.queue_delays[address] = 500ms;
   runtime_.run_for(20s);
   EXPECT_EQ(read_epochs(), epochs);
 
-  workload_.backlogged_addresses = {"gateway-1:0", "gateway-1:1", "gateway-1:2"};
+  workload_.queue_delays = {{"gateway-1:0", 500ms}, {"gateway-1:1", 500ms}, {"gateway-1:2", 500ms}};
   runtime_.run_for(20s);
   EXPECT_LT(get_gateway_load_ratios()["gateway-1"], 0.7);
 }

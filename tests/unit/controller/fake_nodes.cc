@@ -50,12 +50,16 @@ FakeGateway::FakeGateway(NodeEnvironment environment, MembershipConfig config, c
                                [this](pb::SampleKeysRequest request) { return sample_keys(std::move(request)); });
 }
 
+Duration FakeGateway::get_delay(const std::map<std::string, Duration>& delays) const {
+  const auto entry = delays.find(environment_.transport.get_address());
+  return entry == delays.end() ? Duration() : entry->second;
+}
+
 pb::NodeReport FakeGateway::make_report() {
   pb::NodeReport report;
   for (auto& [range_id, range] : ranges) *report.add_ranges() = make_range_report(range);
   *report.mutable_gc() = workload_.gc;
-  for (const std::string& address : workload_.backlogged_addresses) report.add_backlogged_addresses(address);
-  for (const std::string& address : workload_.late_owner_addresses) report.add_late_owner_addresses(address);
+  report.set_queue_delay_us(get_delay(workload_.queue_delays) / 1us);
   report.set_utilization(workload_.utilization);
   report.mutable_gc()->set_has_space_backlog(workload_.has_space_backlog);
   if (workload_.topology_version) report.set_topology_version(*workload_.topology_version);
@@ -128,6 +132,7 @@ Task<> FakeGateway::update_root(pb::OpenRangeRequest request) {
 Task<Result<pb::CloseRangeResponse>> FakeGateway::close_range(pb::CloseRangeRequest request) {
   if (request.added_range_count() > 0 && !workload_.has_zones_for_more_ranges)
     co_return make_error(ErrorCode::kNoSpace, "no free zones");
+  if (const Duration delay = get_delay(workload_.close_delays); delay > 0s) co_await environment_.runtime.sleep_for(delay);
   const auto range = ranges.extract(request.range_id());
   if (!range) co_return make_error(ErrorCode::kNotOwner, "range_id={} is not open", request.range_id());
   pb::CloseRangeResponse response;

@@ -27,8 +27,8 @@ struct FakeWorkload {
   uint32_t draining_segments = 0;
   std::optional<uint64_t> topology_version;
   pb::GcSummary gc;
-  std::vector<std::string> backlogged_addresses;
-  std::vector<std::string> late_owner_addresses;
+  std::map<std::string, Duration> queue_delays;  // By address.
+  std::map<std::string, Duration> close_delays;  // The same.
   pb::ThreadUtilization utilization = pb::THREAD_UTILIZATION_UNKNOWN;
   bool has_space_backlog = false;
   bool has_zones_for_more_ranges = true;
@@ -84,6 +84,7 @@ class FakeGateway : public FakeNode {
 
  private:
   pb::NodeReport make_report() override;
+  Duration get_delay(const std::map<std::string, Duration>& delays) const;
   pb::RangeReport make_range_report(Range& range);
   Task<Result<pb::OpenRangeResponse>> open_range(pb::OpenRangeRequest request);
   Task<Result<pb::CloseRangeResponse>> close_range(pb::CloseRangeRequest request);

@@ -82,12 +82,16 @@ TEST_F(ScaleTest, StuckThreadLosesItsRangesAndTheOthersKeepTheirs) {
 
 TEST_F(ScaleTest, SlowThreadDoesNotMakeTheOthersOfItsGatewayLookStarved) {
   start_cluster({.gateway_count = 3, .thread_count = 2, .range_count = 6});
-  for (int index = 0; index < 6; ++index) workload_.keys[make_key(index)].index_bytes = uint64_t{300} << 20;
-  workload_.late_owner_addresses = {"gateway-1:0", "gateway-1:1"};
-  send_delays_["gateway-1:0"] = 20ms;
-  network_.set_extra_delay("gateway-1:0", 20ms);
+  for (int index = 0; index < 6; ++index) workload_.keys[make_key(index)].request_rate = 400;
+  runtime_.run_for(2s);
+  for (const pb::RangeRoot& root : read_roots()) {
+    if (root.owner().address() == "gateway-1:0")
+      workload_.keys.lower_bound(root.interval().start())->second.request_rate = 120;
+  }
+  send_delays_["gateway-1:0"] = 50ms;
+  network_.set_extra_delay("gateway-1:0", 50ms);
   runtime_.run_for(10s);
-  EXPECT_EQ(count_ranges("gateway-1"), 1);
+  EXPECT_GE(count_ranges("gateway-1"), 1);
   EXPECT_FALSE(
       std::ranges::any_of(read_roots(), [](const auto& root) { return root.owner().address() == "gateway-1:0"; }));
 }
