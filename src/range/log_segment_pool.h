@@ -17,6 +17,7 @@ struct WritableSegment {
   uint64_t topology_version = 0;                   // Of the cluster view before it was allocated.
   uint64_t listing_index = 0;                      // How many segments the epoch had listed before it.
   pb::ZoneClass zone_class = pb::ZONE_CLASS_DATA;  // From SegmentState::kReserving on.
+  size_t relay_index = 0;                          // From SegmentState::kOpen on. A change would reorder its rounds.
   uint64_t used_bytes = 0;
   uint32_t next_record_number = 0;
   uint64_t highest_lsn = 0;          // Among the records sent to it.

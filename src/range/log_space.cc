@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "segment/replicated_append.h"
 #include "segment/target_monitor.h"
 
 namespace zonestore {
@@ -30,6 +31,17 @@ bool may_have_live_chunks(CommittedState& state, SegmentId segment_id) {
   if (state.get_index().has_exact_usage()) return state.get_index().get_segment_usage(segment_id).record_count > 0;
   const Result<const pb::Segment*> segment = state.find_segment(segment_id);
   return segment && (*segment)->chunk_count() > 0;
+}
+
+// A relay moves three times the bytes of another replica. The replies to the reservation show which has the shortest
+// queue.
+size_t choose_relay_index(const pb::Segment& segment, const std::map<uint32_t, TimePoint>& reply_times) {
+  constexpr Duration kMinSignificantDelay = 2ms;
+  const auto get_reply_time = [&](const pb::Replica& replica) { return reply_times.at(replica.target_id()); };
+  const auto fastest = std::ranges::min_element(segment.replicas(), {}, get_reply_time);
+  const size_t index = get_default_relay_index(segment);
+  const Duration delay = get_reply_time(segment.replicas(static_cast<int>(index))) - get_reply_time(*fastest);
+  return delay < kMinSignificantDelay ? index : fastest - segment.replicas().begin();
 }
 
 }  // namespace
@@ -216,6 +228,7 @@ Task<> LogSpace::open_segment(std::shared_ptr<WritableSegment> segment) {
   TargetMonitor& targets = services_.targets;
   SegmentTable& table = state_.get_segment_table();
   std::vector<uint32_t> pending_target_ids;
+  std::map<uint32_t, TimePoint> reply_times;  // By target id.
   Condition reply_arrived;
   const auto request_zone = [&](const pb::Replica* replica) -> Task<> {
     pb::ReserveZoneRequest request;
@@ -225,6 +238,7 @@ Task<> LogSpace::open_segment(std::shared_ptr<WritableSegment> segment) {
     if (has_error(reply, ErrorCode::kFenced)) pool_.retire_fenced_standbys(*replica);
     if (!reply) pool_.retire_segment(segment->get_id());
     std::erase(pending_target_ids, replica->target_id());
+    reply_times[replica->target_id()] = services_.runtime.get_time();
     reply_arrived.notify_all();
   };
   TaskScope scope;
@@ -250,6 +264,7 @@ Task<> LogSpace::open_segment(std::shared_ptr<WritableSegment> segment) {
     co_return;
   }
   ZS_PROBE("log.zones_reserved");
+  segment->relay_index = choose_relay_index(segment->segment, reply_times);
   table.set_state(segment->get_id(), SegmentState::kOpen);
   block_size_ = std::max(block_size_, segment->segment.block_size());
   stall_start_time_.reset();

@@ -155,6 +155,7 @@ class RangeLog {
   CommittedState& state_;
 
   bool is_accepting_ = false;
+  bool has_relayed_round_ = false;  // Since segments were last added.
   bool is_stopped_ = false;
   bool has_deferred_commits_ = false;  // send_rounds() must call commit_durable_prefix() again.
   uint64_t committed_lsn_ = 0;

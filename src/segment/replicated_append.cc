@@ -15,21 +15,28 @@ bool is_unsent(const Result<Buffer>& reply) {
   return has_error(reply, ErrorCode::kUnreachable) || has_error(reply, ErrorCode::kOverloaded);
 }
 
-// Replica ids are random, so each target relays a third of its segments. All rounds of a segment take one route.
-size_t choose_relay_index(const pb::Segment& segment) {
+}  // namespace
+
+size_t get_default_relay_index(const pb::Segment& segment) {
   return std::ranges::min_element(segment.replicas(), {}, &pb::Replica::replica_id) - segment.replicas().begin();
 }
 
-}  // namespace
+void prepare_relay_links(TargetMonitor& targets, const pb::Segment& segment) {
+  for (const pb::Replica& relay : segment.replicas()) {
+    for (const pb::Replica& replica : segment.replicas()) {
+      if (&relay != &replica) targets.check_relay_link(relay.target_id(), replica.target_id());
+    }
+  }
+}
 
-void ReplicatedAppend::start(const AppendRecordsRequest& request, BufferChain payload, Replication replication,
+void ReplicatedAppend::start(const AppendRecordsRequest& request, BufferChain payload, std::optional<size_t> relay_index,
                              uint64_t append_id) {
   encoded_append_ = request.encode();
   payload_ = std::move(payload);
   append_id_ = append_id;
-  bool is_relayed = replication == Replication::kRelay;
-  if (is_relayed) {
-    relay_index_ = choose_relay_index(segment_);
+  bool is_relayed = relay_index.has_value();
+  if (relay_index) {
+    relay_index_ = *relay_index;
     for (const size_t position : {1, 2})
       is_relayed &= targets_.check_relay_link(get_target_id(0), get_target_id(position));
     if (!is_relayed) ZS_PROBE("relay.link_unconfirmed");

@@ -2,13 +2,19 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 
 #include "format/record_limits.h"
 #include "protocol/relay_messages.h"
-#include "protocol/replication.h"
 #include "segment/target_monitor.h"
 
 namespace zonestore {
+
+// Returns the replica that relays a segment's appends unless it is slow. Replica ids are random, so each target relays a
+// third of its segments.
+size_t get_default_relay_index(const pb::Segment& segment);
+// Tests the links between the segment's targets in the background, so that its first append can already be relayed.
+void prepare_relay_links(TargetMonitor& targets, const pb::Segment& segment);
 
 // One append to the three replicas of a segment. Whichever route it takes, each replica has its own reply.
 // Destruction cancels it.
@@ -30,9 +36,9 @@ class ReplicatedAppend {
   ReplicatedAppend(TargetMonitor& targets, const pb::Segment& segment, Listener& listener)
       : targets_(targets), segment_(segment), listener_(listener) {}
 
-  // With kRelay, it is still sent directly unless the relay's links are known to work, and to each replica that the
+  // With `relay_index`, it is still sent directly unless the relay's links are known to work, and to each replica that the
   // relay did not send it to. `append_id` must be unique in the segment. Ignores `request.replica`.
-  void start(const AppendRecordsRequest& request, BufferChain payload, Replication replication, uint64_t append_id);
+  void start(const AppendRecordsRequest& request, BufferChain payload, std::optional<size_t> relay_index, uint64_t append_id);
   void cancel();
 
   bool has_reply(int replica_index) const { return states_[replica_index] != State::kPending; }
