@@ -13,6 +13,7 @@
 #include "protocol/zone_floors.h"
 #include "rpc/rpc.h"
 #include "runtime/running_task.h"
+#include "segment/append_latency_model.h"
 
 namespace zonestore {
 
@@ -131,6 +132,7 @@ class TargetMonitor {
   bool may_be_queued_locally(TimePoint time) const {
     return answered_call_time_ < time && runtime_.get_time() - time < kMaxLocalQueueDelay;
   }
+  AppendLatencyModel& get_append_latency_model() { return append_latency_model_; }
   // Sends a probe in the background, unless the target is suspected, or has replied or been probed since `time`.
   void request_reply_since(uint32_t target_id, TimePoint time);
   // Weaker evidence of a failure than a suspicion: placement and the log ignore it.
@@ -236,6 +238,7 @@ class TargetMonitor {
   boost::unordered_flat_map<std::pair<uint32_t, uint32_t>, RelayLink> relay_links_;  // By relay and target.
   TimePoint next_link_cleanup_time_;
   TimePoint answered_call_time_;  // The latest start of a call that has been answered.
+  AppendLatencyModel append_latency_model_;
   Duration mean_supervised_duration_{};
   Duration mean_round_trip_{};  // Of allocations and probes.
   uint32_t range_count_ = 1;
