@@ -6,13 +6,13 @@
 #include "base/probe.h"
 #include "cluster/cluster_record.h"
 #include "cluster/coordinator_keys.h"
+#include "controller/capacity_estimator.h"
 #include "controller/cluster_creation.h"
 #include "controller/cluster_status.h"
 #include "controller/coding_switch.h"
 #include "controller/drive_replacement_tracker.h"
 #include "controller/event_backlogs.h"
 #include "controller/fill_balance.h"
-#include "controller/capacity_estimator.h"
 #include "controller/target_map.h"
 
 namespace zonestore {

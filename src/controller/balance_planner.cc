@@ -108,7 +108,8 @@ void BalancePlanner::plan_memory_move() {
   const ResourceUsage& mean = model_.get_mean();
   const auto get_memory = [&](MemberId thread) { return model_.get_gateway_mean(thread.node_id).index_bytes; };
   const auto& [destination, usage] = *std::ranges::min_element(model_.get_threads(), {}, [&](const auto& thread) {
-    return std::tuple(model_.get_load_share(thread.first) < 1, thread.second.range_count > 0, get_memory(thread.first), thread.second.index_bytes);
+    return std::tuple(model_.get_load_share(thread.first) < 1, thread.second.range_count > 0, get_memory(thread.first),
+                      thread.second.index_bytes);
   });
   const auto get_rank = [&](const RangeEntry& range) {
     return std::pair(get_memory(range.get_owner_id()), range.report.index_bytes());
@@ -210,7 +211,8 @@ BalancePlanner::Destinations BalancePlanner::choose_destinations(const std::vect
   }
   // Among idle threads, the thread index comes first, so that a few partitions reach different gateways.
   std::set<std::tuple<double, uint32_t, MemberId>> candidates;
-  for (const auto& [id, usage] : remainder.get_threads()) candidates.emplace(usage.load - model_.get_fair_load(id), id.thread_index, id);
+  for (const auto& [id, usage] : remainder.get_threads())
+    candidates.emplace(usage.load - model_.get_fair_load(id), id.thread_index, id);
 
   max_count = std::min(max_count, window.size() + load_range_limit_ - std::min(load_range_limit_, range_count_));
   Destinations destinations;
@@ -233,7 +235,7 @@ void BalancePlanner::plan_repartition(MemberId source, const std::vector<uint64_
   const Destinations destinations =
       choose_destinations(window, std::clamp<size_t>(sample_count / kMinSamplesPerChild, 2, kMaxChildCount));
   RangeChange change{.range_ids = window};
-  std::multimap<double, size_t, std::greater<>> child_indexes;  // By descending load.
+  std::multimap<double, size_t, std::greater<>> child_indexes;   // By descending load.
   std::vector<double> occupied_loads = destinations.base_loads;  // With the part of the level that exceeds the share.
   for (size_t index = 0; index < occupied_loads.size(); ++index)
     occupied_loads[index] += destinations.level * (1 - model_.get_load_share(destinations.threads[index]));

@@ -67,8 +67,8 @@ bool Balancer::has_space_backlog() const {
 // a high request count is thus not enough.
 bool Balancer::may_repartition(MemberId source) const {
   const Member* member = find_value(state_.members, source);
-  return member != nullptr &&
-         (member->utilization == pb::THREAD_UTILIZATION_HIGH || member->capacity.is_saturated || (!is_above_fill_ceiling_ && !has_space_backlog()));
+  return member != nullptr && (member->utilization == pb::THREAD_UTILIZATION_HIGH || member->capacity.is_saturated ||
+                               (!is_above_fill_ceiling_ && !has_space_backlog()));
 }
 
 // Closing a range writes a checkpoint, and so does opening one. Those have reserved zones, in three failure domains.
@@ -98,7 +98,9 @@ Task<> Balancer::plan_round(BalancePlanner* planner) {
   // In a closed loop, some thread is always saturated. Relieving it is worthwhile if that raises the total load, or
   // leaves none saturated.
   if (std::ranges::any_of(overloads, &Overload::is_near_peak)) saturation_time_ = state_.uptime;
-  if (model.get_total_load() > kSignificantGainRatio * peak_round_load_ || state_.uptime - saturation_time_ > kMinReliefDuration) peak_rate_limit_time_ = {};
+  if (model.get_total_load() > kSignificantGainRatio * peak_round_load_ ||
+      state_.uptime - saturation_time_ > kMinReliefDuration)
+    peak_rate_limit_time_ = {};
   if (is_rate_limited(peak_rate_limit_time_, config_.optional_rebalance_period))
     std::erase_if(overloads, [](const Overload& overload) { return overload.is_near_peak; });
   if (!is_rate_limited(rate_limit_time_, config_.rebalance_period)) co_await plan_load_changes(planner, overloads);
@@ -120,7 +122,8 @@ Task<> Balancer::plan_load_changes(BalancePlanner* planner, std::vector<Overload
     planner->reserve_growth(source);
     const auto is_overloaded = [&] { return overload_detector_.is_overloaded(planner->get_model(), source); };
     while (is_overloaded() && planner->plan_load_move(source, config_.overload_ratio)) continue;
-    if (is_overloaded() && (planner->get_changes().size() == change_count || cause == Overload::Cause::kSaturation) && may_repartition(source))
+    if (is_overloaded() && (planner->get_changes().size() == change_count || cause == Overload::Cause::kSaturation) &&
+        may_repartition(source))
       co_await plan_repartition(planner, source);
     // If its load is indivisible, an overloaded owner is still better than a saturated one.
     if (cause == Overload::Cause::kSaturation && !is_near_peak && planner->get_changes().size() == change_count)
@@ -142,7 +145,9 @@ Task<> Balancer::plan_load_changes(BalancePlanner* planner, std::vector<Overload
   if (has_optional_change) count_round(optional_rate_limit_time_, config_.optional_rebalance_period);
   if (!has_peak_change) co_return;
   count_round(peak_rate_limit_time_, config_.optional_rebalance_period);
-  peak_round_load_ = std::max(planner->get_model().get_total_load(), peak_rate_limit_time_ > state_.uptime + config_.optional_rebalance_period ? peak_round_load_ : 0);
+  peak_round_load_ =
+      std::max(planner->get_model().get_total_load(),
+               peak_rate_limit_time_ > state_.uptime + config_.optional_rebalance_period ? peak_round_load_ : 0);
 }
 
 Task<> Balancer::plan_repartition(BalancePlanner* planner, MemberId source) {

@@ -54,8 +54,8 @@ struct Member {
   Duration interval_extension{};                // From the last reply to its heartbeats.
   double round_trip_us = 0;                     // A moving geometric mean over its heartbeats. 0 if unknown.
   Duration last_lateness{};
-  double lateness_us = 0;  // A moving mean of the time by which its heartbeats exceed their interval.
-  Duration queue_delay{};  // See NodeReport.
+  double lateness_us = 0;     // A moving mean of the time by which its heartbeats exceed their interval.
+  Duration queue_delay{};     // See NodeReport.
   bool is_reported = false;   // A peer has reported it as unresponsive since its last heartbeat.
   size_t reporter_count = 0;  // The nodes that still do.
   Duration down_duration{};

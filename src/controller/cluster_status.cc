@@ -225,11 +225,11 @@ class StatusBuilder {
     for (const auto& [id, member] : state_.members) {
       constexpr double kMaxStarvedLoadShare = 0.5;
       if (member.capacity.load_share >= kMaxStarvedLoadShare || member.liveness != Liveness::kUp) continue;
-      add_problem(member.capacity.is_saturated ? Health::kDegraded : Health::kOk, "gateway_starved",
-                  fmt::format("thread {} of gateway {} was far slower than the others, and gets {:.0f}% of their load",
-                              id.thread_index, state_.nodes.at(id.node_id).record.name(),
-                              100 * member.capacity.load_share),
-                  "Check its processor, memory and network. Its share grows again while it keeps up.");
+      add_problem(
+          member.capacity.is_saturated ? Health::kDegraded : Health::kOk, "gateway_starved",
+          fmt::format("thread {} of gateway {} was far slower than the others, and gets {:.0f}% of their load",
+                      id.thread_index, state_.nodes.at(id.node_id).record.name(), 100 * member.capacity.load_share),
+          "Check its processor, memory and network. Its share grows again while it keeps up.");
     }
   }
 

@@ -32,7 +32,8 @@ bool OverloadDetector::detect_owner_change() {
 std::vector<Overload> OverloadDetector::find_overloads(const LoadModel& model) {
   const Duration elapsed = std::min(state_.uptime - std::exchange(update_time_, state_.uptime), 2 * config_.interval);
   recent_round_count_ = std::max(0.0, recent_round_count_ - (to_seconds(elapsed) / to_seconds(kRoundLifetime)));
-  peak_load_ = std::max(model.get_total_load() / static_cast<double>(model.get_threads().size()), peak_load_ * std::exp2(-to_seconds(elapsed) / to_seconds(kPeakHalfLife)));
+  peak_load_ = std::max(model.get_total_load() / static_cast<double>(model.get_threads().size()),
+                        peak_load_ * std::exp2(-to_seconds(elapsed) / to_seconds(kPeakHalfLife)));
   std::erase_if(threads_, [&](const auto& entry) { return !state_.members.contains(entry.first); });
 
   std::set<MemberId> growing_threads;
@@ -47,7 +48,8 @@ std::vector<Overload> OverloadDetector::find_overloads(const LoadModel& model) {
       overloads.push_back({id, Overload::Cause::kAscendingKeys, has_spare_capacity});
     } else if (cause == Overload::Cause::kSaturation) {
       const double capacity = state_.members.at(id).capacity.load;
-      const bool is_near_peak = capacity > kNearPeakRatio * peak_load_ && usage.load < config_.overload_ratio * model.get_mean().load;
+      const bool is_near_peak =
+          capacity > kNearPeakRatio * peak_load_ && usage.load < config_.overload_ratio * model.get_mean().load;
       overloads.push_back({.thread = id, .cause = *cause, .is_near_peak = is_near_peak});
     } else if (cause) {
       overloads.push_back({id, *cause, has_spare_capacity});

@@ -45,8 +45,8 @@ class OverloadDetector {
 
  private:
   struct ThreadState {
-    Duration overload_duration{};    // Without interruption.
-    double evidence_seconds = 0;     // Time above the limit, weighted by the excess, less the time below it.
+    Duration overload_duration{};  // Without interruption.
+    double evidence_seconds = 0;   // Time above the limit, weighted by the excess, less the time below it.
   };
 
   std::optional<Overload::Cause> classify_thread(const LoadModel& model, MemberId id, Duration elapsed);

@@ -42,8 +42,6 @@ class RangeClient {
   // Makes one attempt, which does not wait for a turn. Requires: can_stage_copies().
   Task<Result<pb::StageCopiesResponse>> stage_copies(const pb::StageCopiesRequest& request, const Caller* caller);
 
-  // Returns the owners whose backlog has delayed a request since the last call.
-  std::set<std::string> take_backlogged_addresses() { return std::exchange(backlogged_addresses_, {}); }
   // See NodeReport.late_owner_addresses.
   std::set<std::string> take_late_owner_addresses() { return std::exchange(late_owner_addresses_, {}); }
 
@@ -110,7 +108,6 @@ class RangeClient {
   const std::string host_id_;
   const bool batches_writes_;  // See GatewayConfig.
   ClockCheck clock_check_{environment_, view_, incarnation_};
-  std::set<std::string> backlogged_addresses_;
   std::set<std::string> late_owner_addresses_;
   uint32_t active_request_count_ = 0;
   TimePoint held_response_time_;                   // Of the last request that had to wait for an owner.

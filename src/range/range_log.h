@@ -119,7 +119,7 @@ class RangeLog {
     TimePoint status_request_time = TimePoint::min();
     std::array<int64_t, kReplicaCount> target_times_ms{};  // 0 if unknown.
     bool has_resent_records = false;
-    bool may_be_queued = false;  // The last result of TargetMonitor::may_be_queued_locally().
+    bool may_be_queued = false;                            // The last result of TargetMonitor::may_be_queued_locally().
     std::optional<AppendLatencyModel::Transfer> transfer;  // Until it ends or is hedged.
     ReplicatedAppend append{log.services_.targets, segment->segment, *this};
   };

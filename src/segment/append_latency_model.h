@@ -6,8 +6,8 @@
 
 namespace zonestore {
 
-// Predicts the latency of an append from the bytes that its gateway thread has in flight, so that a burst on a slow link
-// does not look like a failed target. See journal/hedges-on-busy-links.md.
+// Predicts the latency of an append from the bytes that its gateway thread has in flight, so that a burst on a slow
+// link does not look like a failed target. See journal/hedges-on-busy-links.md.
 class AppendLatencyModel {
  public:
   // Counts as in flight until it is destroyed.

@@ -29,8 +29,8 @@ void prepare_relay_links(TargetMonitor& targets, const pb::Segment& segment) {
   }
 }
 
-void ReplicatedAppend::start(const AppendRecordsRequest& request, BufferChain payload, std::optional<size_t> relay_index,
-                             uint64_t append_id) {
+void ReplicatedAppend::start(const AppendRecordsRequest& request, BufferChain payload,
+                             std::optional<size_t> relay_index, uint64_t append_id) {
   encoded_append_ = request.encode();
   payload_ = std::move(payload);
   append_id_ = append_id;

@@ -10,8 +10,8 @@
 
 namespace zonestore {
 
-// Returns the replica that relays a segment's appends unless it is slow. Replica ids are random, so each target relays a
-// third of its segments.
+// Returns the replica that relays a segment's appends unless it is slow. Replica ids are random, so each target relays
+// a third of its segments.
 size_t get_default_relay_index(const pb::Segment& segment);
 // Tests the links between the segment's targets in the background, so that its first append can already be relayed.
 void prepare_relay_links(TargetMonitor& targets, const pb::Segment& segment);
@@ -36,9 +36,10 @@ class ReplicatedAppend {
   ReplicatedAppend(TargetMonitor& targets, const pb::Segment& segment, Listener& listener)
       : targets_(targets), segment_(segment), listener_(listener) {}
 
-  // With `relay_index`, it is still sent directly unless the relay's links are known to work, and to each replica that the
-  // relay did not send it to. `append_id` must be unique in the segment. Ignores `request.replica`.
-  void start(const AppendRecordsRequest& request, BufferChain payload, std::optional<size_t> relay_index, uint64_t append_id);
+  // With `relay_index`, it is still sent directly unless the relay's links are known to work, and to each replica that
+  // the relay did not send it to. `append_id` must be unique in the segment. Ignores `request.replica`.
+  void start(const AppendRecordsRequest& request, BufferChain payload, std::optional<size_t> relay_index,
+             uint64_t append_id);
   void cancel();
 
   bool has_reply(int replica_index) const { return states_[replica_index] != State::kPending; }

@@ -23,7 +23,8 @@ class UnevenCapacityTest : public testing::Test, public TestHarness {
                          .failure_domain_count = 12,
                          .geometry{.zone_count = 768, .zone_capacity_bytes = 2 << 20}};
     BalancerConfig& balancer = config.controller.balancer;
-    balancer.min_segments_per_range = shape.target_count * config.geometry.zone_count / kReplicaCount / shape.range_limit;
+    balancer.min_segments_per_range =
+        shape.target_count * config.geometry.zone_count / kReplicaCount / shape.range_limit;
     balancer.active_segments_per_range = 0;
     config.gateway.range.replication = Replication::kRelay;
     config.gateway.range.max_tail_segments = 8;  // Bounds the memory of the simulated drives.
@@ -31,12 +32,14 @@ class UnevenCapacityTest : public testing::Test, public TestHarness {
     return config;
   }
 
-  explicit UnevenCapacityTest(const Shape& shape) : TestHarness(get_scenario_seed(), make_config(shape), get_scenario_trace_level()) {
+  explicit UnevenCapacityTest(const Shape& shape)
+      : TestHarness(get_scenario_seed(), make_config(shape), get_scenario_trace_level()) {
     run_task(create_bucket(kMainBucket));
   }
 
   void limit_link(const Node& node, double objects_per_second) {
-    cluster.get_network().limit_bandwidth(node.process, objects_per_second * kObjectSize, /*max_small_message_delay=*/25ms);
+    cluster.get_network().limit_bandwidth(node.process, objects_per_second * kObjectSize,
+                                          /*max_small_message_delay=*/25ms);
   }
 
   void start_clients(int count) {

@@ -18,7 +18,8 @@ class ClosedLoopTest : public ControllerFixture {
     start_cluster(shape);
     for (int index = 0; index < shape.gateway_count; ++index)
       capacities_[fmt::format("gateway-{}", index)] = kGatewayCapacity * (0.95 + (0.01 * (index % 11)));
-    for (int index = 0; index < kKeyCount; ++index) keys_.push_back({&*workload_.keys.try_emplace(make_key(index)).first});
+    for (int index = 0; index < kKeyCount; ++index)
+      keys_.push_back({&*workload_.keys.try_emplace(make_key(index)).first});
     unqueued_count_ = kRequestsPerGateway * shape.gateway_count;
   }
 
@@ -53,16 +54,17 @@ class ClosedLoopTest : public ControllerFixture {
     const double arrival_count = unqueued_count_ * std::min(1.0, seconds / kBaseLatencySeconds);
     std::map<std::string, double> gateway_counts;
     double* gateway_count = nullptr;
-    for (const RangeRoute* route = nullptr; Key& key : keys_) {
+    for (const RangeRoute* route = nullptr; Key & key : keys_) {
       key.route = route != nullptr && contains_key(route->interval, key.entry->first)
-                      ? route : get_view().find_route(key.entry->first);
+                      ? route
+                      : get_view().find_route(key.entry->first);
       if (std::exchange(route, key.route) != key.route) gateway_count = &gateway_counts[route->owner_name];
       *gateway_count += key.queued_count += arrival_count / kKeyCount;
     }
     double served_count = 0;
     double served_fraction = 0;
     workload_.queue_delays.clear();
-    for (const RangeRoute* route = nullptr; Key& key : keys_) {
+    for (const RangeRoute* route = nullptr; Key & key : keys_) {
       if (std::exchange(route, key.route) != key.route) {
         const double backlog_seconds = gateway_counts[route->owner_name] / capacities_.at(route->owner_name);
         served_fraction = std::min(1.0, seconds / backlog_seconds);
@@ -85,7 +87,9 @@ class ClosedLoopTest : public ControllerFixture {
 // 24 gateways may have 120 ranges.
 class LargeClosedLoopTest : public ClosedLoopTest {
  protected:
-  LargeClosedLoopTest() { start_load({.gateway_count = 24, .thread_count = 2, .drive_count = 18, .zones_per_drive = 1000}); }
+  LargeClosedLoopTest() {
+    start_load({.gateway_count = 24, .thread_count = 2, .drive_count = 18, .zones_per_drive = 1000});
+  }
 
   void scale_capacities(std::initializer_list<int> gateway_indexes, double factor) {
     for (const int index : gateway_indexes) capacities_.at(fmt::format("gateway-{}", index)) *= factor;

@@ -132,7 +132,8 @@ Task<> FakeGateway::update_root(pb::OpenRangeRequest request) {
 Task<Result<pb::CloseRangeResponse>> FakeGateway::close_range(pb::CloseRangeRequest request) {
   if (request.added_range_count() > 0 && !workload_.has_zones_for_more_ranges)
     co_return make_error(ErrorCode::kNoSpace, "no free zones");
-  if (const Duration delay = get_delay(workload_.close_delays); delay > 0s) co_await environment_.runtime.sleep_for(delay);
+  if (const Duration delay = get_delay(workload_.close_delays); delay > 0s)
+    co_await environment_.runtime.sleep_for(delay);
   const auto range = ranges.extract(request.range_id());
   if (!range) co_return make_error(ErrorCode::kNotOwner, "range_id={} is not open", request.range_id());
   pb::CloseRangeResponse response;
