@@ -18,6 +18,8 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [failure-detection.md](failure-detection.md) | Fast failover without false suspicions, with 1,000 nodes on one controller |
 | | [link-failure-detector.md](link-failure-detector.md) | One detector for partitions, packet loss and MTU black holes, and takeovers by better connected controllers |
 | | [slow-etcd-members.md](slow-etcd-members.md) | Calls to a slow etcd, and replacing its leader |
+| | [gateway-capacity.md](gateway-capacity.md) | Slow gateways get less load |
+| | [hedges-on-busy-links.md](hedges-on-busy-links.md) | Hedges and relays when links are the limit |
 | | [range-balancing.md](range-balancing.md) | Balancing load with few ranges |
 | | [large-failover.md](large-failover.md) | Failover time against index size |
 | | [etcd-rebuild.md](etcd-rebuild.md) | Reconstructing etcd from the zones |

@@ -97,7 +97,7 @@ A node whose call to etcd is late [continues with the fastest member](../src/clu
 [have etcd transfer its leadership](../src/controller/control_plane/etcd_supervisor.h).
 
 A gateway can also be slow although its probes succeed. After a range has stalled on it, the other gateways are preferred as owners for 30 s to 16 minutes.
-A thread that is [far slower than most](../src/controller/starvation_detector.h), and delays requests for 2 s without an unusual load, loses its ranges until it has recovered.
+A thread whose requests wait far longer than the others' gets [a share that follows its capacity](gateway-capacity.md).
 
 Ranges split by index size, move or split when a thread's load stays above the mean, and merge when cold. Changes slow down when they
 repeat, the thread has spare capacity or writes wait for zones, and stop while nodes are late.

@@ -78,6 +78,8 @@ requests above its first keys.
 
 ## Saturation
 
+In 0.4.0, [measured capacities](gateway-capacity.md) have replaced this penalty.
+
 Equal request rates let the slowest gateway set the pace. A saturated thread now gets a penalty, which the model adds to
 its load, so the planners did not change. Thread CPU time was not used: on the virtual machines the threads were half
 idle while the tunnels were the limit. Nor was request latency, which GC throttling raises wherever the range is.
