@@ -17,8 +17,8 @@ At any time about a tenth of the gateways had half of their CPU stolen, mostly f
 | --- | --- |
 | Delay | The wait of the next write in the owner's queue, plus twice the heartbeat delay. A wait for free zones does not count, because it would follow the range |
 | Saturation | For 1 s, the delay exceeds three times the median plus 50 ms. A change or a stall of the thread's ranges suspends the measurement |
-| Capacity | The load that a saturated thread serves. If saturated threads have two thirds of a gateway's load, all its threads get their mean, since they share a link |
-| Share | While it is saturated, enough below its capacity to end the backlog in a second, but at least half. Afterwards 85% of it. A busy thread above the mean keeps a full share, and is only unbalanced |
+| Capacity | The load that a saturated thread serves. If delayed threads have two thirds of its gateway's load, all its threads get their mean, since they share a link |
+| Share | While it is saturated, enough below its capacity to end the backlog in a second, but at least half. It then grows with the capacity, to at most 85% of that. A busy thread above the mean keeps a full share, and is only unbalanced |
 | Recovery | The capacity doubles in a minute, or in the time for which the thread has been slow, up to 5 minutes. Load returns only when another thread is overloaded |
 | An owner that cannot close | If a thread with a reduced share does not close a range in 2 s, all its ranges fail over. Planned moves alone [left waits of 14 s](bugs/starved-gateway-keeps-ranges.md) |
 | Settling | A thread that saturates above 90% of the highest recent mean load gets five rounds, and then one per minute. The count restarts if the total load rises by 10%, or no such thread is saturated for 15 s |

@@ -12,7 +12,7 @@ A virtual machine with stolen CPU has about such a link. Hedges were not counted
 ## Changes
 
 1. A round, a reservation or an allocation is not hedged until some target has answered a call that started no earlier, for at most 500 ms. A relayed round probes its other replicas for that purpose, so a dead relay is found as fast as before.
-2. The hedge delay is at least twice the latency that the thread's bytes in flight predict, by the mean ratio of its last 16 rounds. That term is at most 500 ms.
+2. The hedge delay is at least four times the latency that the thread's bytes in flight predict, by the mean ratio of its last 16 rounds. That term is at most 1 s. With twice the latency, and without counting hedged rounds, a link of 18 MB/s stayed in a series of hedges in two of three seeds of `SlowGatewayTest`.
 3. A range that relays tests the links of its standby segments in advance.
 4. The relay is the replica that answered the segment's reservation first, if the usual one was 2 ms later.
 

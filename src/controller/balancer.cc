@@ -194,7 +194,7 @@ Task<> Balancer::execute_change(RangeChange change) {
   const Result<void> result = co_await assigner_.change_ranges(change);
   if (has_error(result, ErrorCode::kNoSpace)) {
     split_retry_time_ = state_.uptime + kSplitRetryDelay;
-  } else if (!result) {
+  } else if (!result && !has_error(result, ErrorCode::kTimeout)) {  // A timeout is a delay already.
     retry_time_ = state_.uptime + config_.rebalance_period;
   }
   log_info("change of range_count={} from range_id={:016x} into child_count={} ended after {} ms: {}",

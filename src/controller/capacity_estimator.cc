@@ -17,6 +17,7 @@ constexpr Duration kMaxDelayExcess = 50ms;
 constexpr Duration kMaxStall = 500ms;  // A longer one is due to failed targets, and shows no capacity.
 // A thread with a processor of its own serves several times this load.
 constexpr double kMinBusyLoad = 1000;
+constexpr double kBackloggedLoadFraction = 0.01;
 constexpr double kUsableCapacityFraction = 0.85;
 // A saturated thread gets so much less than its capacity that its backlog ends in this time, but at least half.
 constexpr Duration kDrainTime = 1s;
@@ -25,7 +26,7 @@ constexpr double kMinLoadShare = 0.02;
 // thread has been slow, within these bounds.
 constexpr Duration kMinDoublingTime = 1min;
 constexpr Duration kMaxDoublingTime = 5min;
-// If saturated threads have this much of a gateway's load, the limit is one that all its threads share.
+// If delayed threads have this much of a gateway's load, the limit is one that all its threads share.
 constexpr double kSharedLimitLoadFraction = 2.0 / 3;
 
 struct ThreadSample {
@@ -79,8 +80,9 @@ double compute_full_load(std::span<const ThreadSample> threads) {
 // Returns whether the thread has been delayed for long enough.
 bool track_delay(const ThreadSample& thread, Duration max_delay, Duration elapsed, const BalancerConfig& config) {
   const Member& member = *thread.member;
-  const bool is_delayed = get_delay(member) > max_delay && thread.has_ranges && !thread.is_stalled &&
-                          (member.queue_delay > 0s || thread.load > config.min_thread_load);
+  // A backlog shows demand that the load does not include.
+  const double min_load = config.min_thread_load * (member.queue_delay > 0s ? kBackloggedLoadFraction : 1);
+  const bool is_delayed = get_delay(member) > max_delay && !thread.is_stalled && thread.load > min_load;
   Duration& duration = thread.member->capacity.delayed_duration;
   duration = std::clamp(duration + (is_delayed ? elapsed : -elapsed), Duration(), config.saturation_duration);
   if (thread.is_changing) duration = {};
@@ -125,7 +127,8 @@ void estimate_capacities(ClusterState& state, Duration elapsed) {
   struct GatewaySample {
     double thread_count = 0;
     double load = 0;
-    double saturated_load = 0;
+    double delayed_load = 0;
+    bool is_saturated = false;
     Duration delay{};
   };
   std::map<uint32_t, GatewaySample> gateways;
@@ -134,21 +137,28 @@ void estimate_capacities(ClusterState& state, Duration elapsed) {
     ++gateway.thread_count;
     gateway.load += thread.load;
     thread.member->capacity.is_saturated = track_delay(thread, max_delay, elapsed, config);
-    if (!thread.member->capacity.is_saturated || thread.load > busy_load) continue;
-    gateway.saturated_load += thread.load;
+    if (thread.member->capacity.delayed_duration == 0s || thread.load > busy_load) continue;
+    gateway.delayed_load += thread.load;
+    gateway.is_saturated |= thread.member->capacity.is_saturated;
     gateway.delay = std::max(gateway.delay, get_delay(*thread.member));
   }
 
   for (const ThreadSample& thread : threads) {
     ThreadCapacity& capacity = thread.member->capacity;
     const GatewaySample& gateway = gateways.at(thread.member->id.node_id);
-    const bool has_shared_limit = gateway.saturated_load > kSharedLimitLoadFraction * gateway.load;
+    const bool has_shared_limit =
+        gateway.is_saturated && gateway.delayed_load > kSharedLimitLoadFraction * gateway.load;
     const bool was_unlimited = capacity.load_share == 1;
     capacity.is_saturated |= has_shared_limit && !thread.is_changing;
     if (!capacity.is_saturated) {
-      capacity.load *= std::exp2(to_seconds(elapsed) / to_seconds(std::max(capacity.doubling_time, kMinDoublingTime)));
-      if (capacity.delayed_duration == 0s && !thread.is_changing) capacity.load = std::max(capacity.load, thread.load);
-      capacity.load_share = std::clamp(kUsableCapacityFraction * capacity.load / full_load, kMinLoadShare, 1.0);
+      // The share only grows gradually, because `full_load` is low whenever a closed loop waits for a slow thread.
+      const double growth =
+          std::exp2(to_seconds(elapsed) / to_seconds(std::max(capacity.doubling_time, kMinDoublingTime)));
+      const double prompt_load = capacity.delayed_duration == 0s && !thread.is_changing ? thread.load : 0;
+      capacity.load = std::max(capacity.load * growth, prompt_load);
+      const double share = std::max(capacity.load_share * growth, kUsableCapacityFraction * prompt_load / full_load);
+      capacity.load_share =
+          std::clamp(std::min(share, kUsableCapacityFraction * capacity.load / full_load), kMinLoadShare, 1.0);
       continue;
     }
     if (was_unlimited) capacity.limit_time = state.uptime;
@@ -157,8 +167,8 @@ void estimate_capacities(ClusterState& state, Duration elapsed) {
         std::max(has_shared_limit ? gateway.load / gateway.thread_count : thread.load, kMinLoadShare * full_load);
     const Duration delay = std::min(has_shared_limit ? gateway.delay : get_delay(*thread.member), kDrainTime);
     const double fraction = std::min(kUsableCapacityFraction, to_seconds(kDrainTime) / to_seconds(kDrainTime + delay));
-    capacity.load_share =
-        capacity.load > busy_load ? 1 : std::clamp(fraction * capacity.load / full_load, kMinLoadShare, 1.0);
+    const double share = std::min(capacity.load_share, fraction * capacity.load / full_load);
+    capacity.load_share = capacity.load > busy_load ? 1 : std::max(share, kMinLoadShare);
     if (!was_unlimited || capacity.load_share == 1) continue;
     ZS_PROBE("controller.thread_saturated");
     log_info("address={} is saturated at load={:.0f}, with queue_delay_ms={} and delay_ms={}: load_share={:.2f}",

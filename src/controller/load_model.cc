@@ -132,8 +132,8 @@ const LoadModel::Candidate& LoadModel::find_candidate(uint32_t node_id, const Ga
   const double gateway_cost = compute_cost(get_gateway_mean(node_id), mean_);
   for (auto thread = threads_.lower_bound({node_id, 0}); thread != threads_.end() && thread->first.node_id == node_id;
        ++thread) {
-    // The constant stands for the range, which also weighs more on a thread with a small share.
-    const double cost = (1 + compute_cost(thread->second, mean_) + gateway_cost) / get_load_share(thread->first);
+    // The constant stands for the range in both terms, which also weighs more on a thread with a small share.
+    const double cost = (2 + compute_cost(thread->second, mean_) + gateway_cost) / get_load_share(thread->first);
     if (thread->second.range_count < static_cast<double>(max_ranges_per_thread) && (!best.thread || cost < best.cost))
       best = {max_ranges_per_thread, thread->first, cost};
   }

@@ -19,9 +19,12 @@ constexpr size_t kSafeRangesPerThread = 16;
 // At the start of a term, the first gateways to be heard must not receive every range. One that has restarted
 // counts as down until it registers.
 bool awaits_first_heartbeats(const ClusterState& state) {
-  return state.uptime < kFirstHeartbeatTimeout && std::ranges::any_of(state.members, [](const auto& entry) {
-           return entry.second.role == pb::NODE_ROLE_GATEWAY && entry.second.liveness != Liveness::kUp;
-         });
+  return state.uptime < kFirstHeartbeatTimeout && std::ranges::any_of(
+                                                      state.members,
+                                                      [](const auto& entry) {
+                                                        return entry.second.role == pb::NODE_ROLE_GATEWAY &&
+                                                               entry.second.liveness != Liveness::kUp;
+                                                      });
 }
 
 // A root of version 0.1.0, or from a rebuild, has no size. The first ranges that serve supply a mean.

@@ -120,14 +120,14 @@ class SlowGatewayTest : public UnevenCapacityTest {
 
 // With equal shares, the rate would be three times that of the slow gateway.
 TEST_F(SlowGatewayTest, DoesNotLimitTheOthers) {
-  constexpr double kSlowRate = 150;
+  constexpr double kSlowRate = 300;
   for (const Node* gateway : cluster.get_nodes(Role::kGateway)) limit_link(*gateway, 4 * kSlowRate);
   start_clients(4);
-  simulator.run_for(3s);
+  simulator.run_for(2s);
   limit_link(*cluster.get_nodes(Role::kGateway).back(), kSlowRate);
   start_clients(256);
-  simulator.run_for(12s);
-  EXPECT_GT(measure_rate(4s), 6 * kSlowRate);
+  simulator.run_for(10s);
+  EXPECT_GT(measure_rate(3s), 5 * kSlowRate);
 }
 
 }  // namespace
