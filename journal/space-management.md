@@ -6,7 +6,7 @@ Each range manages its own segments. [maintenance_config.h](../src/maintenance/m
 ## Zone classes
 
 A replica accepts records only after its target has reserved a zone for it. Each reservation has a class, and each class a
-*floor*: the free zones that it must leave on the target. [zone_floors.h](../src/protocol/zone_floors.h) derives the floors from the
+*floor*: the free zones that it must leave on the target. [zone_floors.h](../src/policy/zone_floors.h) derives the floors from the
 target's size and the range count.
 
 | Class, highest floor first | Used for | Duty |

@@ -7,7 +7,7 @@
 #include "cluster/placeable_space.h"
 #include "controller/capacity_estimator.h"
 #include "controller/cluster_summary.h"
-#include "protocol/fill_ceiling.h"
+#include "policy/fill_ceiling.h"
 #include "protocol/keys.h"
 #include "protocol/range_methods.h"
 

@@ -4,10 +4,10 @@
 #include "controller/event_backlogs.h"
 #include "controller/target_map.h"
 #include "format/record_limits.h"
-#include "protocol/fill_ceiling.h"
+#include "policy/fill_ceiling.h"
+#include "policy/kept_objects.h"
+#include "policy/zone_floors.h"
 #include "protocol/gc_summary.h"
-#include "protocol/kept_objects.h"
-#include "protocol/zone_floors.h"
 
 namespace zonestore {
 namespace {

@@ -8,8 +8,8 @@
 #include "cluster/coordinator_keys.h"
 #include "controller/cluster_summary.h"
 #include "format/redundancy_scheme.h"
+#include "policy/fill_ceiling.h"
 #include "protocol/controller_methods.h"
-#include "protocol/fill_ceiling.h"
 
 namespace zonestore {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "controller/target_map.h"
 #include "format/record_limits.h"
-#include "protocol/fill_ceiling.h"
+#include "policy/fill_ceiling.h"
 
 namespace zonestore {
 namespace {

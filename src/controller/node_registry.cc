@@ -11,9 +11,9 @@
 #include "controller/drive_replacement_tracker.h"
 #include "controller/recovery_problems.h"
 #include "controller/target_map.h"
+#include "policy/fill_ceiling.h"
+#include "policy/zone_floors.h"
 #include "protocol/controller_methods.h"
-#include "protocol/fill_ceiling.h"
-#include "protocol/zone_floors.h"
 
 namespace zonestore {
 namespace {

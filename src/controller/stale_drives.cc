@@ -1,7 +1,7 @@
 #include "controller/stale_drives.h"
 
 #include "cluster/placeable_space.h"
-#include "protocol/fill_ceiling.h"
+#include "policy/fill_ceiling.h"
 
 namespace zonestore {
 namespace {

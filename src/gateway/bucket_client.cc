@@ -1,7 +1,7 @@
 #include "gateway/bucket_client.h"
 
 #include "gateway/bucket_predecessors.h"
-#include "protocol/deleted_trips.h"
+#include "policy/deleted_trips.h"
 #include "protocol/keys.h"
 
 namespace zonestore {

@@ -1,7 +1,7 @@
 #include "gateway/bucket_predecessors.h"
 
 #include "gateway/system_records.h"
-#include "protocol/deleted_trips.h"
+#include "policy/deleted_trips.h"
 #include "protocol/keys.h"
 #include "range/replay_guard.h"
 

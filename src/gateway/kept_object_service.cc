@@ -1,8 +1,8 @@
 #include "gateway/kept_object_service.h"
 
+#include "policy/kept_objects.h"
 #include "protocol/cluster_version.h"
 #include "protocol/kept_object_methods.h"
-#include "protocol/kept_objects.h"
 #include "protocol/keys.h"
 #include "protocol/list_entries.h"
 #include "runtime/task_scope.h"

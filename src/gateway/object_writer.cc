@@ -3,7 +3,7 @@
 #include "base/probe.h"
 #include "gateway/body_copier.h"
 #include "gateway/chunk_checksums.h"
-#include "protocol/etag.h"
+#include "policy/etag.h"
 #include "protocol/range_methods.h"
 #include "range/replay_guard.h"
 

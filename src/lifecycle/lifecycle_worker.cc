@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/probe.h"
-#include "protocol/kept_objects.h"
+#include "policy/kept_objects.h"
 #include "protocol/keys.h"
 #include "range/object_queries.h"
 #include "runtime/task_scope.h"

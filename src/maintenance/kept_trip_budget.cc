@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "protocol/kept_objects.h"
+#include "policy/kept_objects.h"
 
 namespace zonestore {
 namespace {

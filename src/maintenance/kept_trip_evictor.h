@@ -4,7 +4,7 @@
 
 #include "maintenance/kept_trip_budget.h"
 #include "maintenance/maintenance_context.h"
-#include "protocol/kept_objects.h"
+#include "policy/kept_objects.h"
 
 namespace zonestore {
 

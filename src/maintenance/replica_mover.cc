@@ -5,7 +5,7 @@
 #include "base/metrics.h"
 #include "base/probe.h"
 #include "cluster/jitter.h"
-#include "protocol/fill_ceiling.h"
+#include "policy/fill_ceiling.h"
 
 namespace zonestore {
 namespace {

@@ -6,8 +6,8 @@
 #include <cstdint>
 
 #include "maintenance/maintenance_config.h"
+#include "policy/fill_ceiling.h"
 #include "protocol/controller.pb.h"
-#include "protocol/fill_ceiling.h"
 #include "segment/segment_services.h"
 
 namespace zonestore {

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "protocol/kept_objects.h"
+#include "policy/kept_objects.h"
+#include "policy/zone_floors.h"
 #include "protocol/keys.h"
 #include "protocol/list_entries.h"
-#include "protocol/zone_floors.h"
 #include "range/object_queries.h"
 #include "range/write_rules.h"
 

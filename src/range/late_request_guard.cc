@@ -1,7 +1,7 @@
 #include "range/late_request_guard.h"
 
 #include "base/probe.h"
-#include "protocol/etag.h"
+#include "policy/etag.h"
 #include "protocol/object_attributes.h"
 #include "range/etag_history.h"
 #include "range/key_generation.h"

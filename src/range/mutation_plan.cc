@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/probe.h"
-#include "protocol/deleted_trips.h"
+#include "policy/deleted_trips.h"
 #include "protocol/keys.h"
 #include "protocol/object_attributes.h"
 #include "range/keep_rules.h"

@@ -4,8 +4,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "format/redundancy_scheme.h"
+#include "policy/kept_objects.h"
 #include "protocol/backing_extents.h"
-#include "protocol/kept_objects.h"
 #include "protocol/list_entries.h"
 #include "range/content_tag.h"
 #include "range/keep_rules.h"

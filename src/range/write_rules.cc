@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "policy/etag.h"
 #include "protocol/checksum.h"
-#include "protocol/etag.h"
 #include "protocol/object_attributes.h"
 
 namespace zonestore {

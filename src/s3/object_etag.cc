@@ -2,7 +2,7 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "protocol/etag.h"
+#include "policy/etag.h"
 #include "s3/auth/sha256.h"
 
 namespace zonestore {

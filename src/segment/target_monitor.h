@@ -9,8 +9,8 @@
 #include <unordered_map>
 
 #include "cluster/cluster_view.h"
+#include "policy/zone_floors.h"
 #include "protocol/target_methods.h"
-#include "protocol/zone_floors.h"
 #include "rpc/rpc.h"
 #include "runtime/running_task.h"
 #include "segment/append_latency_model.h"

@@ -4,8 +4,8 @@
 
 #include "base/probe.h"
 #include "format/zone_header.h"
+#include "policy/zone_floors.h"
 #include "protocol/target_methods.h"
-#include "protocol/zone_floors.h"
 
 namespace zonestore {
 namespace {

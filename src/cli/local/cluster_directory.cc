@@ -12,7 +12,7 @@
 #include "cli/certificates.h"
 #include "cli/local/process.h"
 #include "cli/node_commands.h"
-#include "protocol/zone_floors.h"
+#include "policy/zone_floors.h"
 #include "runtime/listener.h"
 #include "s3/auth/credentials.h"
 

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <charconv>
 
-#include "protocol/etag.h"
+#include "policy/etag.h"
+#include "policy/zone_floors.h"
 #include "protocol/object_attributes.h"
-#include "protocol/zone_floors.h"
 #include "range/write_rules.h"
 #include "s3/object_etag.h"
 #include "s3/timestamp.h"

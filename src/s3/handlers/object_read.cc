@@ -2,7 +2,7 @@
 #include <numeric>
 #include <set>
 
-#include "protocol/etag.h"
+#include "policy/etag.h"
 #include "s3/body/checksum.h"
 #include "s3/handlers/conditions.h"
 #include "s3/handlers/handlers.h"

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "base/log.h"
-#include "protocol/zone_floors.h"
+#include "policy/zone_floors.h"
 #include "target/target_node.h"
 
 namespace zonestore::simulation {

@@ -3,7 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "base/crc.h"
-#include "protocol/etag.h"
+#include "policy/etag.h"
 
 namespace zonestore::simulation {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/etag.h"
+#include "policy/etag.h"
 #include "range/committed_state.h"
 #include "range/key_generation.h"
 #include "support/manual_runtime.h"

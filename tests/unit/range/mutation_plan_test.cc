@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/etag.h"
+#include "policy/etag.h"
 #include "protocol/keys.h"
 #include "protocol/object_attributes.h"
 #include "range/write_rules.h"

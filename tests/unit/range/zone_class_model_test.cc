@@ -12,7 +12,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/zone_floors.h"
+#include "policy/zone_floors.h"
 
 namespace zonestore {
 namespace {

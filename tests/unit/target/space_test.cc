@@ -1,6 +1,6 @@
 #include <map>
 
-#include "protocol/zone_floors.h"
+#include "policy/zone_floors.h"
 #include "unit/target/target_fixture.h"
 
 namespace zonestore {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "protocol/zone_floors.h"
+#include "policy/zone_floors.h"
 #include "simulation/runner/test_harness.h"
 #include "simulation/tests/scenario_seed.h"
 #include "simulation/workload/workload.h"

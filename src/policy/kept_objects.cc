@@ -1,10 +1,10 @@
-#include "protocol/kept_objects.h"
+#include "policy/kept_objects.h"
 
 #include <algorithm>
 #include <functional>
 #include <utility>
 
-#include "protocol/fill_ceiling.h"
+#include "policy/fill_ceiling.h"
 
 namespace zonestore {
 namespace {

@@ -1,4 +1,4 @@
-#include "protocol/etag.h"
+#include "policy/etag.h"
 
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
