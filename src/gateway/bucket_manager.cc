@@ -83,7 +83,7 @@ Task<Result<void>> BucketManager::update_bucket(std::string name, std::function<
   if (settings.ByteSizeLong() > current->settings().ByteSizeLong()) {
     const Result<void> admitted = co_await admit_definition(current->bucket_id(), settings.ByteSizeLong());
     if (has_error(admitted, ErrorCode::kNoSpace) && sets_lifecycle_rules(current->settings(), settings)) {
-      max_lifecycle_bytes = targets_.get_zone_capacity_bytes() / kZoneBytesPerLifecycleByte;
+      max_lifecycle_bytes = targets_.get_zones().get_zone_capacity_bytes() / kZoneBytesPerLifecycleByte;
     } else {
       ZS_CO_TRY(admitted);
     }
@@ -184,7 +184,8 @@ Task<Result<void>> BucketManager::admit_definition(uint64_t bucket_id, size_t by
 
 Task<Result<void>> BucketManager::check_failure_domains(uint64_t bucket_id) {
   const TimePoint deadline = environment_.runtime.get_time() + kRequestHoldTimeout;
-  while (!targets_.can_place_segment(pb::ZONE_CLASS_LOG) && !targets_.lacks_zones(pb::ZONE_CLASS_LOG)) {
+  while (!targets_.get_zones().can_place_segment(pb::ZONE_CLASS_LOG) &&
+         !targets_.get_zones().lacks_zones(pb::ZONE_CLASS_LOG)) {
     if (environment_.runtime.get_time() >= deadline) {
       co_return make_error(ErrorCode::kUnavailable,
                            "a change of bucket_id={:016x} needs responsive targets in three failure domains",

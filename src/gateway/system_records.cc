@@ -69,7 +69,7 @@ Task<Result<void>> SystemRecords::add_records_to_reserve(std::set<std::string> n
   };
   ZS_CO_TRY(co_await visit_system_records(ranges_, "", count_record));
   for (const std::string& name : names) byte_count += name.size() + kIndexEntryOverheadBytes;
-  const uint64_t max_byte_count = targets_.get_zone_capacity_bytes() / kZoneBytesPerRecordByte;
+  const uint64_t max_byte_count = targets_.get_zones().get_zone_capacity_bytes() / kZoneBytesPerRecordByte;
   if (!names.empty() && byte_count > max_byte_count) {
     co_return make_error(ErrorCode::kNoSpace,
                          "the records of revocations, keys and deleted buckets would have {} bytes; a full cluster's "

@@ -68,11 +68,11 @@ Task<> BackingCompactor::compact_segment(SegmentId segment_id) {
     const Duration retry_delay = ReplicaCopier::get_admission_delay(*segment);
     auto target_id = copier_.choose_destination(*segment, index, [&](const TargetInfo& target) {
       return target.target_id == backing_target_id &&
-             context_.targets.has_zone(backing_target_id, pb::ZONE_CLASS_RECLAIM);
+             context_.targets.get_zones().has_zone(backing_target_id, pb::ZONE_CLASS_RECLAIM);
     });
     if (!target_id && elapsed >= kEvacuationTimeout) {
       target_id = copier_.choose_destination(*segment, index, [&](const TargetInfo& target) {
-        return context_.targets.has_zone(target.target_id, pb::ZONE_CLASS_DATA);
+        return context_.targets.get_zones().has_zone(target.target_id, pb::ZONE_CLASS_DATA);
       });
       if (!target_id) co_return;
     }

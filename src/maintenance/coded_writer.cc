@@ -41,8 +41,8 @@ Task<std::optional<CodingPolicy>> fit_coding_policy(const MaintenanceContext& co
   double zone_count = 0;
   size_t record_count = 0;
   for (const auto& [victim, survivors, has_other_references] : victims) {
-    const auto capacity_bytes =
-        static_cast<double>(get_replica_capacity(context.targets.get_min_zone_capacity(), victim.block_size()));
+    const auto capacity_bytes = static_cast<double>(
+        get_replica_capacity(context.targets.get_zones().get_min_zone_capacity(), victim.block_size()));
     for (const Survivor& survivor : survivors) {
       if (!can_be_coded(survivor)) record_count = kMaxCodedRecordCount;
       if (record_count++ >= kMaxCodedRecordCount) break;
@@ -95,7 +95,8 @@ Task<Result<void>> CodedWriter::write_segment(CodingPolicy policy, uint32_t bloc
 }
 
 Task<Result<AllocatedSegment>> CodedWriter::plan_and_allocate(CodingPolicy policy, uint32_t block_size) {
-  const uint64_t capacity_bytes = get_replica_capacity(context_.targets.get_min_zone_capacity(), block_size);
+  const uint64_t capacity_bytes =
+      get_replica_capacity(context_.targets.get_zones().get_min_zone_capacity(), block_size);
   for (bool is_narrowed = false;; is_narrowed = true, --policy.data_count) {
     plan_ = co_await plan_rows(
         context_.runtime, survivors_,

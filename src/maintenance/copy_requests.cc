@@ -55,7 +55,7 @@ bool should_relay_copy(const SegmentServices& services, const pb::Segment& outpu
          max_latency <= kMaxRelayedLatencySpread + (kSlowLatencyRatio * min_latency) &&
          std::ranges::all_of(output.replicas(), [&](const pb::Replica& replica) {
            return replica.target_id() == relay.target_id() ||
-                  targets.check_relay_link(relay.target_id(), replica.target_id());
+                  targets.get_relay_links().check_relay_link(relay.target_id(), replica.target_id());
          });
 }
 
@@ -71,7 +71,7 @@ Task<Result<void>> send_relayed_copy(TargetMonitor& targets, const pb::Segment* 
   for (const pb::Replica& replica : output->replicas()) call = targets.supervise_call(replica, std::move(call));
   const auto reply = co_await call;
   for (const pb::Replica& replica : relayed.additional_destinations())
-    targets.record_relay_outcome(relay_id, replica.target_id(), reply.has_value());
+    targets.get_relay_links().record_relay_outcome(relay_id, replica.target_id(), reply.has_value());
   if (!reply) co_return std::unexpected(reply.error());
   co_return {};
 }

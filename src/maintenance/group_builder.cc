@@ -173,7 +173,7 @@ size_t GroupBuilder::count_output_zones(const pb::Segment& leader) const {
 }
 
 VictimGroup GroupBuilder::make_rewrite_group(pb::Segment segment, const OutputKey& key) {
-  const uint64_t zone_capacity = context_.targets.get_min_zone_capacity();
+  const uint64_t zone_capacity = context_.targets.get_zones().get_min_zone_capacity();
   if (zone_capacity == 0 || !table_.activate_victim(segment.segment_id())) return {};
   ZS_PROBE("gc.segment_rewritten");
   // One more output takes what the padding of larger blocks displaces. Unused outputs are reset.

@@ -105,12 +105,12 @@ std::optional<OutputKey> make_rewrite_key(const MaintenanceContext& context, con
 
 std::optional<OutputKey> choose_rewrite_key(const MaintenanceContext& context, const pb::Segment& segment,
                                             const OutputKey& key, bool is_oversized) {
-  const uint64_t zone_capacity = context.targets.get_min_zone_capacity();
+  const uint64_t zone_capacity = context.targets.get_zones().get_min_zone_capacity();
   is_oversized |=
       zone_capacity > 0 && segment.capacity_bytes() > get_replica_capacity(zone_capacity, segment.block_size());
   if (!is_oversized || count_spare_zones(context.space, key) > 0) return std::nullopt;
   const auto get_weight = [&](const TargetInfo& target) {
-    return context.targets.has_undersized_zones(target)
+    return context.targets.get_zones().has_undersized_zones(target)
                ? 0
                : std::max(0.0, context.space.count_spare_zones(target.target_id));
   };
@@ -130,7 +130,7 @@ uint64_t estimate_output_zone_capacity(const MaintenanceContext& context, const 
     if (target != nullptr && is_writable(*target))
       smallest = std::min(smallest.value_or(UINT64_MAX), target->zone_capacity_bytes);
   }
-  return std::max(smallest.value_or(0), context.targets.get_min_zone_capacity());
+  return std::max(smallest.value_or(0), context.targets.get_zones().get_min_zone_capacity());
 }
 
 double estimate_rewritten_share(const MaintenanceContext& context, const pb::Segment& segment) {
@@ -148,7 +148,7 @@ double estimate_rewritten_share(const MaintenanceContext& context, const pb::Seg
   double zone_count = 0;
   double small_zone_count = 0;
   for (const auto& [target_id, target] : context.view.get_targets()) {
-    if (!is_writable(target) || context.targets.has_undersized_zones(target) ||
+    if (!is_writable(target) || context.targets.get_zones().has_undersized_zones(target) ||
         kept_domains.contains(target.failure_domain))
       continue;
     zone_count += target.total_zone_count;

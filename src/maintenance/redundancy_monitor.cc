@@ -23,7 +23,7 @@ Task<> RedundancyMonitor::run() {
     scan.report.set_unverified_segments(copy_versions.size() - copy_versions.count(scan.topology_version));
     co_await context_.scan_segments([&](const pb::Segment& segment) { scan_segment(segment, scan); });
     if (scan.report.under_replicated_segments() > 0)
-      scan.report.set_lacks_repair_zones(context_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW));
+      scan.report.set_lacks_repair_zones(context_.targets.get_zones().lacks_zones(pb::ZONE_CLASS_OVERFLOW));
     last_scan_ = std::move(scan);
     scan_ended_.notify_all();
     const TimePoint deadline = runtime.get_time() + (is_exact ? context_.config.scan_interval : Duration());
@@ -123,7 +123,7 @@ void RedundancyMonitor::count_live_bytes(const pb::Segment& segment, RedundancyS
   if (usage.record_count == 0) return;
   const uint64_t live_bytes = estimate_live_footprint(segment, usage);  // In each replica.
   // The cluster's capacity counts a larger zone only as one of the minimum capacity, so its contents count likewise.
-  const uint64_t min_capacity = context_.targets.get_min_zone_capacity();
+  const uint64_t min_capacity = context_.targets.get_zones().get_min_zone_capacity();
   double zone_ratio = min_capacity == 0 ? 1
                                         : static_cast<double>(min_capacity) /
                                               static_cast<double>(estimate_output_zone_capacity(context_, segment));

@@ -21,7 +21,7 @@ std::optional<uint32_t> ReplicaCopier::choose_destination(const pb::Segment& seg
                                                           Placement::WeightFunction get_weight) const {
   const TargetIds kept_target_ids = RedundancyScheme(segment).list_target_ids(replica_index);
   return context_.placement.choose_replacement(kept_target_ids, [&](const TargetInfo& target) {
-    return context_.targets.has_undersized_zones(target) ? 0 : get_weight(target);
+    return context_.targets.get_zones().has_undersized_zones(target) ? 0 : get_weight(target);
   });
 }
 

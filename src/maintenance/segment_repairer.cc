@@ -118,7 +118,8 @@ Task<> SegmentRepairer::repair_segment(QueueEntry entry) {
     log_debug("repair of segment_id={:016x} failed: {}", segment_id, outcome.error().message);
     // The sources lack a record, and a target cannot tell whether it is live. GC copies only those that the index
     // lists.
-    if (outcome.error().detail == kRecordMissingDetail && !context_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW))
+    if (outcome.error().detail == kRecordMissingDetail &&
+        !context_.targets.get_zones().lacks_zones(pb::ZONE_CLASS_OVERFLOW))
       collector_.request_evacuation(segment_id);
     // The destination has smaller zones or larger blocks than the segment was written for.
     if (has_error(outcome, ErrorCode::kZoneFull)) co_await rewrite_segment(segment_id, *replacement);
@@ -149,8 +150,8 @@ std::optional<Replacement> SegmentRepairer::choose_replacement(const pb::Segment
   const pb::ZoneClass zone_class = outranks_ingest ? pb::ZONE_CLASS_OVERFLOW : pb::ZONE_CLASS_DATA;
   // An empty target gets most attempts. Those that it refuses spread over the others, as far as those have space.
   const auto get_weight = [&](const TargetInfo& target) {
-    const double free_zone_count = context_.targets.get_usable_zone_count(target);
-    const bool has_space = context_.targets.has_zone(target.target_id, zone_class);
+    const double free_zone_count = context_.targets.get_zones().get_usable_zone_count(target);
+    const bool has_space = context_.targets.get_zones().has_zone(target.target_id, zone_class);
     return has_space ? free_zone_count * free_zone_count / target.total_zone_count : 0;
   };
   for (const int index : plan.replaced_indexes) {

@@ -56,11 +56,11 @@ Task<Candidates> VictimScanner::find_candidates() {
   garbage_bytes_ = scan.chunk_garbage.bytes + scan.index_garbage.bytes;
   double reclaimable_bytes = scan.chunk_garbage.get_reclaimable_bytes();
   // A checkpoint that borrows a zone cancels GC's relocations of index blocks.
-  if (!context_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW))
+  if (!context_.targets.get_zones().lacks_zones(pb::ZONE_CLASS_OVERFLOW))
     reclaimable_bytes += scan.index_garbage.get_reclaimable_bytes();
   if (const std::optional<CodingPolicy> policy = table_.get_conversion_policy()) {
     reclaimable_bytes += static_cast<double>(scan.candidates.conversions.count_freed_zones(*policy) *
-                                             context_.targets.get_min_zone_capacity());
+                                             context_.targets.get_zones().get_min_zone_capacity());
   }
   summary_.set_reclaimable_bytes(static_cast<uint64_t>(reclaimable_bytes));
   for (auto& [key, victims] : scan.candidates.victims) std::ranges::sort(victims, std::greater(), &Victim::score);
@@ -91,7 +91,7 @@ void VictimScanner::release_leased_segments(ScanResult& scan) {
   for (const auto& [data_time_ms, segment_id] : scan.leased_segments) {
     if (missing_bytes < 0) return;
     releaser_.request_release(segment_id);
-    missing_bytes -= static_cast<double>(context_.targets.get_min_zone_capacity());
+    missing_bytes -= static_cast<double>(context_.targets.get_zones().get_min_zone_capacity());
   }
   if (missing_bytes < 0) return;
   for (const auto& [segment_id, utilization] : scan.leased_victims) {
@@ -130,7 +130,7 @@ void VictimScanner::evaluate_segment(const pb::Segment& segment, ScanResult& sca
     }
     return;
   }
-  const uint64_t zone_capacity = context_.targets.get_min_zone_capacity();
+  const uint64_t zone_capacity = context_.targets.get_zones().get_min_zone_capacity();
   const uint64_t capacity_bytes =
       zone_capacity == 0 ? segment.capacity_bytes() : get_replica_capacity(zone_capacity, segment.block_size());
   Garbage& garbage = segment.kind() == pb::SEGMENT_KIND_CHECKPOINT ? scan.index_garbage : scan.chunk_garbage;

@@ -103,7 +103,7 @@ void VictimTable::delay_relocation() { next_relocation_time_ = context_.runtime.
 void VictimTable::refresh_policy() {
   const bool may_code = is_feature_enabled(context_.range.get_cluster_version(), Feature::kCodedSegments) &&
                         context_.runtime.get_time() >= next_coding_time_ &&
-                        context_.targets.get_min_zone_capacity() > 0;
+                        context_.targets.get_zones().get_min_zone_capacity() > 0;
   const CodingPolicy previous_policy = std::exchange(policy_, may_code ? context_.get_coding_policy() : CodingPolicy());
   const size_t domain_count = policy_.is_off() ? 0 : context_.placement.count_member_domains(pb::ZONE_CLASS_OVERFLOW);
   const TimePoint now = context_.runtime.get_time();
@@ -130,7 +130,8 @@ std::optional<CodingPolicy> VictimTable::get_output_policy(const pb::Segment& vi
   const double zone_count = get_live_zone_count(victim);
   if (policy != policy_) {
     const size_t lender_count = std::ranges::count_if(victim.replicas(), [&](const pb::Replica& member) {
-      return is_collectable(context_, member) && context_.targets.has_zone(member.target_id(), pb::ZONE_CLASS_RECLAIM);
+      return is_collectable(context_, member) &&
+             context_.targets.get_zones().has_zone(member.target_id(), pb::ZONE_CLASS_RECLAIM);
     });
     const std::optional<CodingPolicy> borrowed = limit_member_count(policy_, lender_count);
     if (borrowed && zone_count <= borrowed->data_count && (!policy || policy->data_count < borrowed->data_count))

@@ -14,12 +14,13 @@ Task<Result<AllocatedSegment>> borrow_segment(const MaintenanceContext& context,
   std::erase_if(hint.preferred_targets, [&](uint32_t target_id) {
     const TargetInfo* target = context.view.find_target(target_id);
     return !frees_victim && target != nullptr &&
-           targets.get_usable_zone_count(*target) <= targets.get_zone_floor(*target, hint.zone_class) + 1;
+           targets.get_zones().get_usable_zone_count(*target) <=
+               targets.get_zones().get_zone_floor(*target, hint.zone_class) + 1;
   });
   Result<AllocatedSegment> allocated = co_await allocator.allocate_segment(pb::SEGMENT_KIND_SURVIVOR, hint);
   // Each target's reply has reported the zones that remain.
   const auto took_last_zone = [&](const pb::Replica& replica) {
-    return !is_deferred(replica) && !targets.has_zone(replica.target_id(), hint.zone_class);
+    return !is_deferred(replica) && !targets.get_zones().has_zone(replica.target_id(), hint.zone_class);
   };
   if (allocated && !frees_victim && std::ranges::any_of(allocated->segment.replicas(), took_last_zone)) {
     ZS_PROBE("gc.last_zone_returned");

@@ -65,7 +65,7 @@ Task<> Checkpointer::write_due_checkpoints() {
 Task<Result<void>> Checkpointer::write_checkpoint(bool is_final) {
   const Semaphore::Permit permit = co_await checkpoint_lock_.acquire();
   if (!root_store_.get_root().has_owner()) co_return make_error(ErrorCode::kNotOwner, "the range is closed");
-  if (!services_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW) && compactor_.get_discarded_bytes() == 0) {
+  if (!services_.targets.get_zones().lacks_zones(pb::ZONE_CLASS_OVERFLOW) && compactor_.get_discarded_bytes() == 0) {
     const Result<void> result = co_await write_and_install_checkpoint(is_final, /*compacts_index=*/false);
     if (!has_error(result, ErrorCode::kNoSpace)) co_return result;
   }
@@ -171,19 +171,20 @@ void Checkpointer::check_tail_bounds() {
 
 void Checkpointer::notify_tables_rewritten() {
   has_rewritten_tables_ = true;
-  if (services_.targets.lacks_zones(pb::ZONE_CLASS_DATA)) request_checkpoint();
+  if (services_.targets.get_zones().lacks_zones(pb::ZONE_CLASS_DATA)) request_checkpoint();
 }
 
 bool Checkpointer::fits_in_open_segment() const {
   // The margin is for the manifest. A checkpoint that borrows leaves more than that of a new segment.
-  return store_.get_free_bytes() >= get_memtable_bytes() + (services_.targets.get_zone_capacity_bytes() / 6);
+  return store_.get_free_bytes() >=
+         get_memtable_bytes() + (services_.targets.get_zones().get_zone_capacity_bytes() / 6);
 }
 
 bool Checkpointer::prepare_checkpoint_space() {
   if (checkpoint_lock_.get_available_units() == 0) return false;
   checkpoint_due_.notify_all();
   if (fits_in_open_segment()) return true;
-  if (services_.targets.can_place_segment(pb::ZONE_CLASS_CHECKPOINT)) {
+  if (services_.targets.get_zones().can_place_segment(pb::ZONE_CLASS_CHECKPOINT)) {
     store_.retire_open_segment();
     request_checkpoint();
   }
@@ -191,7 +192,7 @@ bool Checkpointer::prepare_checkpoint_space() {
 }
 
 bool Checkpointer::holds_last_zones() const {
-  return log_space_.count_borrowed_segments() > 0 && services_.targets.lacks_zones(pb::ZONE_CLASS_LOG);
+  return log_space_.count_borrowed_segments() > 0 && services_.targets.get_zones().lacks_zones(pb::ZONE_CLASS_LOG);
 }
 
 bool Checkpointer::has_index_backlog() const {
@@ -199,7 +200,7 @@ bool Checkpointer::has_index_backlog() const {
   const bool awaits_merge = compactor_.needs_full_merge() && !compactor_.is_merge_blocked();
   // Every mutation asks, and only the last condition visits the targets.
   return (has_large_memtable() || awaits_merge || (!fits_in_open_segment() && holds_last_zones())) &&
-         services_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW);
+         services_.targets.get_zones().lacks_zones(pb::ZONE_CLASS_OVERFLOW);
 }
 
 bool Checkpointer::must_delay_mutation(bool copies_attributes) const {
@@ -207,8 +208,8 @@ bool Checkpointer::must_delay_mutation(bool copies_attributes) const {
   if (!copies_attributes || !has_large_memtable()) return false;
   // A checkpoint needs etcd, so it is not awaited while the entries fit in the log, a run and its merge.
   constexpr uint64_t kCopyCount = 3;
-  const uint64_t segment_count = 1 + (get_memtable_bytes() / services_.targets.get_zone_capacity_bytes());
-  return !services_.targets.has_data_zones(kCopyCount * segment_count);
+  const uint64_t segment_count = 1 + (get_memtable_bytes() / services_.targets.get_zones().get_zone_capacity_bytes());
+  return !services_.targets.get_zones().has_data_zones(kCopyCount * segment_count);
 }
 
 Task<Result<void>> Checkpointer::wait_for_index_backlog(TimePoint start_time, bool copies_attributes) {
@@ -235,11 +236,12 @@ uint64_t Checkpointer::get_tail_record_count() const {
 uint64_t Checkpointer::get_memtable_bytes() const { return log_.get_index_bytes() - checkpointed_index_bytes_; }
 
 bool Checkpointer::has_large_memtable() const {
-  return get_memtable_bytes() >= services_.targets.get_zone_capacity_bytes() / 2;
+  return get_memtable_bytes() >= services_.targets.get_zones().get_zone_capacity_bytes() / 2;
 }
 
 bool Checkpointer::has_many_deleted_trips() const {
-  return state_.get_index().get_statistics().deleted_trip_bytes >= services_.targets.get_zone_capacity_bytes() / 2;
+  return state_.get_index().get_statistics().deleted_trip_bytes >=
+         services_.targets.get_zones().get_zone_capacity_bytes() / 2;
 }
 
 bool Checkpointer::is_checkpoint_due() const {

@@ -29,7 +29,7 @@ Task<> IndexCompactor::maintain_index(std::function<void()> on_step) {
   while (true) {
     Semaphore::Permit permit = co_await lock_tables();
     Result<bool> has_rewritten = false;
-    if (!services_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW)) {
+    if (!services_.targets.get_zones().lacks_zones(pb::ZONE_CLASS_OVERFLOW)) {
       store_.retire_merge_segment();
       merge_refusal_time_.reset();
       has_rewritten = co_await rewrite_tables(MergeMode::kAmortized);
@@ -44,7 +44,7 @@ bool IndexCompactor::needs_full_merge() const {
   // The estimate assumes dead entries of the mean size, so only the unmerged bytes bound the growth.
   const ObjectIndex& index = state_.get_index();
   return std::max(index.estimate_garbage_bytes(), index.count_unmerged_bytes()) >=
-         services_.targets.get_zone_capacity_bytes() / 2;
+         services_.targets.get_zones().get_zone_capacity_bytes() / 2;
 }
 
 bool IndexCompactor::is_merge_blocked() const {
@@ -56,13 +56,13 @@ Task<Result<bool>> IndexCompactor::rewrite_tables(MergeMode mode, uint64_t free_
   const absl::Cleanup end_step = [this] { is_rewriting_tables_ = false; };
   // A step takes at most one zone.
   co_return co_await state_.get_index().merge_runs(
-      mode, std::min(free_bytes, services_.targets.get_zone_capacity_bytes()) / 3 * 2);
+      mode, std::min(free_bytes, services_.targets.get_zones().get_zone_capacity_bytes()) / 3 * 2);
 }
 
 Task<bool> IndexCompactor::merge_with_borrowed_zone() {
   // Without another zone, the rest of the open segment may suffice to empty an input.
   const uint64_t free_bytes =
-      services_.targets.lacks_zones(pb::ZONE_CLASS_LOG) ? store_.get_free_merge_bytes() : UINT64_MAX;
+      services_.targets.get_zones().lacks_zones(pb::ZONE_CLASS_LOG) ? store_.get_free_merge_bytes() : UINT64_MAX;
   const TimePoint refusal_time = merge_refusal_time_.value_or(services_.runtime.get_time());
   if (free_bytes == 0) {
     merge_refusal_time_ = refusal_time;
@@ -88,7 +88,7 @@ Task<Result<void>> IndexCompactor::relocate_sparse_segments() {
   }
   if (store_.get_free_bytes() / 4 * 3 < needed_bytes) store_.retire_open_segment();
   const uint64_t free_bytes =
-      store_.get_free_bytes() > 0 ? store_.get_free_bytes() : services_.targets.get_zone_capacity_bytes();
+      store_.get_free_bytes() > 0 ? store_.get_free_bytes() : services_.targets.get_zones().get_zone_capacity_bytes();
   for (const auto [live_bytes, segment_id] : store_.list_closed_segments()) {
     needed_bytes += live_bytes;
     // The rest is for new table directories, and for growth of the manifest.
@@ -107,7 +107,7 @@ void IndexCompactor::discard_unreferenced_segments() {
   for (const auto [live_bytes, segment_id] : store_.list_closed_segments()) {
     const bool is_inherited = state_.get_segments().at(segment_id).epoch() != root_store_.get_root().epoch();
     if (is_inherited || state_.get_segment_table().get_state(segment_id) != SegmentState::kClosed) continue;
-    if (get_discarded_bytes() + live_bytes > services_.targets.get_zone_capacity_bytes()) return;
+    if (get_discarded_bytes() + live_bytes > services_.targets.get_zones().get_zone_capacity_bytes()) return;
     ZS_PROBE("checkpoint.segment_discarded");
     discarded_ids_.push_back(segment_id);
     store_.discard_segment(segment_id);

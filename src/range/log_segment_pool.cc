@@ -46,7 +46,7 @@ bool LogSegmentPool::has_healthy_segment() const {
 
 bool LogSegmentPool::can_reserve_zones(const WritableSegment& standby, pb::ZoneClass zone_class) const {
   return is_healthy(standby) && std::ranges::all_of(standby.segment.replicas(), [&](const pb::Replica& replica) {
-           return services_.targets.has_zone(replica.target_id(), zone_class);
+           return services_.targets.get_zones().has_zone(replica.target_id(), zone_class);
          });
 }
 
@@ -58,8 +58,8 @@ double LogSegmentPool::rank_standby(const WritableSegment& standby) const {
   double free_fraction = kSufficientFreeFraction;
   for (const pb::Replica& replica : standby.segment.replicas()) {
     const TargetInfo* target = services_.view.find_target(replica.target_id());
-    if (target == nullptr || services_.targets.may_have_full_drive(replica)) return kFullDriveRank;
-    free_fraction = std::min(free_fraction, services_.targets.get_usable_zone_count(*target) /
+    if (target == nullptr || services_.targets.get_zones().may_have_full_drive(replica)) return kFullDriveRank;
+    free_fraction = std::min(free_fraction, services_.targets.get_zones().get_usable_zone_count(*target) /
                                                 std::max<double>(1, target->total_zone_count));
   }
   return table_.get_state(standby.get_id()) == SegmentState::kSpare ? kSpareRank : free_fraction;

@@ -59,7 +59,7 @@ Task<> LogSpace::reserve_zones() {
       co_await demand_changed_.wait();
       continue;
     }
-    if (services_.targets.lacks_zones(pb::ZONE_CLASS_DATA)) services_.targets.refresh_space(kMaxSpaceAge);
+    if (services_.targets.get_zones().lacks_zones(pb::ZONE_CLASS_DATA)) services_.targets.refresh_space(kMaxSpaceAge);
     co_await demand_changed_.wait_for(services_.runtime, kPollInterval);
   }
 }
@@ -88,7 +88,7 @@ uint64_t LogSpace::get_unclaimed_bytes() const {
 
 // Zones are reserved so far ahead of the claims that writes wait only for a reservation that has to be hedged.
 uint64_t LogSpace::get_lookahead_bytes() const {
-  const uint64_t zone_bytes = services_.targets.get_zone_capacity_bytes();
+  const uint64_t zone_bytes = services_.targets.get_zones().get_zone_capacity_bytes();
   const double zone_count =
       pool_.get_fill_rate() * to_seconds(std::min(services_.targets.get_hedge_delay(), kMaxLookaheadDuration));
   return std::min(zone_bytes / 2, kMaxIdleLookaheadBytes) +
@@ -122,7 +122,7 @@ Task<Result<Semaphore::Permit>> LogSpace::claim_space(WriteSize size, TimePoint 
   demand_changed_.notify_all();
   co_await waiter->granted.wait_until(runtime, deadline);
   if (waiter->claim) co_return std::move(waiter->claim);
-  if (services_.targets.lacks_zones(pb::ZONE_CLASS_DATA)) {
+  if (services_.targets.get_zones().lacks_zones(pb::ZONE_CLASS_DATA)) {
     stall_start_time_.reset();
     co_return make_error(ErrorCode::kNoSpace, "fewer than three failure domains have a zone for new data");
   }
@@ -175,7 +175,8 @@ void LogSpace::serve_request(TaskScope& scope, SegmentRequest& request) {
   if (start_reservation(scope, pb::ZONE_CLASS_DATA)) return;
   if (request.has_payload) {
     const TimePoint now = services_.runtime.get_time();
-    if (start_reservation(scope, pb::ZONE_CLASS_OVERFLOW) || !services_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW)) {
+    if (start_reservation(scope, pb::ZONE_CLASS_OVERFLOW) ||
+        !services_.targets.get_zones().lacks_zones(pb::ZONE_CLASS_OVERFLOW)) {
       request.start_time = now;
     } else if (now - request.start_time >= kOverflowTimeout) {
       ZS_PROBE("log.overflow_exhausted");
@@ -186,7 +187,7 @@ void LogSpace::serve_request(TaskScope& scope, SegmentRequest& request) {
     ZS_PROBE("log.waits_for_zones");
   } else if (start_reservation(scope, pb::ZONE_CLASS_LOG)) {
     ZS_PROBE("log.segment_borrowed");
-  } else if (services_.targets.lacks_zones(pb::ZONE_CLASS_LOG) && count_borrowed_segments() == 0 &&
+  } else if (services_.targets.get_zones().lacks_zones(pb::ZONE_CLASS_LOG) && count_borrowed_segments() == 0 &&
              callbacks_.prepare_checkpoint_space()) {
     // The log then waits for no zone, like a checkpoint.
     if (start_reservation(scope, pb::ZONE_CLASS_CHECKPOINT)) ZS_PROBE("log.last_zone_borrowed");
@@ -217,7 +218,7 @@ void LogSpace::end_loans() {
 }
 
 bool LogSpace::start_reservation(TaskScope& scope, pb::ZoneClass zone_class) {
-  if (!services_.targets.can_place_segment(zone_class)) return false;
+  if (!services_.targets.get_zones().can_place_segment(zone_class)) return false;
   const std::shared_ptr<WritableSegment> segment = pool_.take_standby(zone_class);
   if (segment != nullptr) scope.spawn(open_segment(segment));
   return segment != nullptr;
@@ -233,7 +234,7 @@ Task<> LogSpace::open_segment(std::shared_ptr<WritableSegment> segment) {
   const auto request_zone = [&](const pb::Replica* replica) -> Task<> {
     pb::ReserveZoneRequest request;
     *request.mutable_replica() = *replica;
-    *request.mutable_zone() = targets.make_zone_request(replica->target_id(), segment->zone_class);
+    *request.mutable_zone() = targets.get_zones().make_zone_request(replica->target_id(), segment->zone_class);
     const auto reply = co_await targets.call_target(replica->target_id(), kReserveZone, request, kReservationTimeout);
     if (has_error(reply, ErrorCode::kFenced)) pool_.retire_fenced_standbys(*replica);
     if (!reply) pool_.retire_segment(segment->get_id());
@@ -276,7 +277,8 @@ Duration LogSpace::get_stall_duration() const {
 }
 
 bool LogSpace::lacks_overflow_zones() const {
-  return supplier_.get_shortage_reason().empty() && request_ && services_.targets.lacks_zones(pb::ZONE_CLASS_OVERFLOW);
+  return supplier_.get_shortage_reason().empty() && request_ &&
+         services_.targets.get_zones().lacks_zones(pb::ZONE_CLASS_OVERFLOW);
 }
 
 std::string LogSpace::get_stall_reason() const {

@@ -131,7 +131,7 @@ struct Range::Components {
     while (true) {
       co_await runtime.sleep_for(kCopyVerificationInterval);
       if (phase == pb::RANGE_STATE_CLOSING || !rebuild_guard.is_epoch_recorded() ||
-          !services.targets.can_place_segment(pb::ZONE_CLASS_CHECKPOINT))
+          !services.targets.get_zones().can_place_segment(pb::ZONE_CLASS_CHECKPOINT))
         co_await copy_verifier.verify_copies(root_store.get_root(), state.get_segments());
       co_await copy_verifier.scrub_copies(root_store.get_root(), state.get_segments());
     }
@@ -362,7 +362,7 @@ bool Range::has_accepted_writes(TimePoint start_time) const {
   const Duration stall_duration = std::max(parts_->log.get_stall_duration(), parts_->log_space.get_stall_duration());
   return parts_->phase == pb::RANGE_STATE_SERVING && parts_->executor.get_refusal_time() < start_time &&
          stall_duration < parts_->runtime.get_time() - start_time &&
-         parts_->services.targets.can_place_segment(pb::ZONE_CLASS_LOG);
+         parts_->services.targets.get_zones().can_place_segment(pb::ZONE_CLASS_LOG);
 }
 
 AgeClass Range::get_age_class(SegmentId segment_id) const {
@@ -447,7 +447,7 @@ Task<Result<void>> Range::commit_release(std::vector<SegmentId> segment_ids) {
   }
   // The records that made the segments dead are committed, so a later owner that misses the release finds them dead
   // too. The release therefore waits only for the barrier, which shares the record's round unless the log lacks a zone.
-  if (!segment_ids.empty() && !parts_->services.targets.lacks_zones(pb::ZONE_CLASS_LOG))
+  if (!segment_ids.empty() && !parts_->services.targets.get_zones().lacks_zones(pb::ZONE_CLASS_LOG))
     ZS_CO_TRY(parts_->log.submit_records(writes));
   ZS_CO_TRY(co_await parts_->log.confirm_ownership());
   for (const SegmentId segment_id : segment_ids) parts_->state.get_segment_table().remove_segment(segment_id);

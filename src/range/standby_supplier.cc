@@ -42,7 +42,8 @@ std::vector<uint32_t> find_covering_targets(std::span<const pb::Segment* const> 
 
 std::optional<pb::ZoneClass> find_highest_placeable_class(const TargetMonitor& targets) {
   for (int value = pb::ZoneClass_MAX; value >= pb::ZoneClass_MIN; --value) {
-    if (targets.can_place_segment(static_cast<pb::ZoneClass>(value))) return static_cast<pb::ZoneClass>(value);
+    if (targets.get_zones().can_place_segment(static_cast<pb::ZoneClass>(value)))
+      return static_cast<pb::ZoneClass>(value);
   }
   return std::nullopt;
 }
@@ -133,7 +134,8 @@ Task<> StandbySupplier::allocate_spares(Batch& batch) {
     }
     for (const AllocatedSegment& standby : batch.segments) segments.push_back(&standby.segment);
     const std::vector<uint32_t> targets = find_covering_targets(segments);
-    if (targets.empty() || !services_.targets.can_place_segment(pb::ZONE_CLASS_OVERFLOW, targets)) co_return;
+    if (targets.empty() || !services_.targets.get_zones().can_place_segment(pb::ZONE_CLASS_OVERFLOW, targets))
+      co_return;
     auto spare =
         co_await allocator_.allocate_standby({.zone_class = pb::ZONE_CLASS_OVERFLOW, .avoided_targets = targets});
     if (!spare || has_target(spare->segment, targets[0]) || has_target(spare->segment, targets[1])) break;

@@ -190,7 +190,8 @@ Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scop
     for (RecoveredRecord& record : tail.records) {
       if (is_last_step && !record.rewrite_sources.empty()) records.push_back(&record);
     }
-    if (!records.empty() && (has_failed_rewrite_ || !services_.targets.can_place_segment(pb::ZONE_CLASS_CHECKPOINT)))
+    if (!records.empty() &&
+        (has_failed_rewrite_ || !services_.targets.get_zones().can_place_segment(pb::ZONE_CLASS_CHECKPOINT)))
       co_await on_blocked_(tail.records);
     const pb::ZoneClass zone_class = is_borrowing_ ? pb::ZONE_CLASS_CHECKPOINT : pb::ZONE_CLASS_OVERFLOW;
     const Result<void> outcome = co_await rewrite_records(services_, allocator_, zone_class, records, copy_timeout_,

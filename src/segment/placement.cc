@@ -110,8 +110,9 @@ void remove_avoided_targets(auto& candidates, const PlacementHint& hint, const T
   std::vector<std::tuple<bool, uint32_t, uint32_t>> full_targets;
   for (const auto& candidate : candidates) {
     const uint32_t target_id = candidate.target_id;
-    if (targets.has_zone(target_id, get_required_class(hint, target_id))) continue;
-    full_targets.emplace_back(targets.has_zone(target_id, hint.zone_class), candidate.free_zone_count, target_id);
+    if (targets.get_zones().has_zone(target_id, get_required_class(hint, target_id))) continue;
+    full_targets.emplace_back(targets.get_zones().has_zone(target_id, hint.zone_class), candidate.free_zone_count,
+                              target_id);
   }
   std::ranges::sort(full_targets);
   std::vector<uint32_t> target_ids;
@@ -312,7 +313,7 @@ Placement::Candidates Placement::list_candidates(PlacementState& state) {
       candidates.push_back({.target_id = target_id,
                             .member_index = member_index,
                             .domain_index = members_[member_index].domain_index,
-                            .free_zone_count = targets_.get_usable_zone_count(target),
+                            .free_zone_count = targets_.get_zones().get_usable_zone_count(target),
                             .total_zone_count = target.total_zone_count,
                             .pass = pass->second});
     }

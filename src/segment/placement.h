@@ -135,7 +135,8 @@ class Placement {
     return is_writable(target) && !targets_.is_suspected(target.target_id);
   }
   bool accepts_member(const TargetInfo& target, pb::ZoneClass zone_class) const {
-    return targets_.has_zone(target.target_id, zone_class) && targets_.get_usable_zone_count(target) > 0;
+    return targets_.get_zones().has_zone(target.target_id, zone_class) &&
+           targets_.get_zones().get_usable_zone_count(target) > 0;
   }
   void refresh_members();
   const std::vector<TargetTriple>& get_layer(uint64_t layer_seed);

@@ -24,7 +24,7 @@ size_t get_default_relay_index(const pb::Segment& segment) {
 void prepare_relay_links(TargetMonitor& targets, const pb::Segment& segment) {
   for (const pb::Replica& relay : segment.replicas()) {
     for (const pb::Replica& replica : segment.replicas()) {
-      if (&relay != &replica) targets.check_relay_link(relay.target_id(), replica.target_id());
+      if (&relay != &replica) targets.get_relay_links().check_relay_link(relay.target_id(), replica.target_id());
     }
   }
 }
@@ -38,7 +38,7 @@ void ReplicatedAppend::start(const AppendRecordsRequest& request, BufferChain pa
   if (relay_index) {
     relay_index_ = *relay_index;
     for (const size_t position : {1, 2})
-      is_relayed &= targets_.check_relay_link(get_target_id(0), get_target_id(position));
+      is_relayed &= targets_.get_relay_links().check_relay_link(get_target_id(0), get_target_id(position));
     if (!is_relayed) ZS_PROBE("relay.link_unconfirmed");
   }
   if (!is_relayed) {
@@ -95,7 +95,7 @@ void ReplicatedAppend::receive_relayed_replies() {
 // It says nothing about the link between this gateway and the target, unless that is the relay.
 void ReplicatedAppend::accept_relayed_reply(size_t position, Result<Buffer> encoded) {
   const uint32_t target_id = get_target_id(position);
-  if (position > 0) targets_.record_relay_outcome(get_target_id(0), target_id, encoded.has_value());
+  if (position > 0) targets_.get_relay_links().record_relay_outcome(get_target_id(0), target_id, encoded.has_value());
   // The direct call shows whether the target or only the link has failed.
   if (position > 0 && is_unsent(encoded)) {
     ZS_PROBE("relay.replica_sent_directly");
@@ -150,7 +150,9 @@ void ReplicatedAppend::suspect_late_targets() {
     if (const auto& reply = status_->response->replies[position]; reply && *reply) continue;
     ZS_PROBE("relay.replica_suspected");
     targets_.suspect_target(get_target_id(position));
-    if (position > 0) targets_.record_relay_outcome(get_target_id(0), get_target_id(position), /*has_succeeded=*/false);
+    if (position > 0)
+      targets_.get_relay_links().record_relay_outcome(get_target_id(0), get_target_id(position),
+                                                      /*has_succeeded=*/false);
   }
 }
 

@@ -68,7 +68,7 @@ Task<Result<AllocatedSegment>> SegmentAllocator::place_segment(pb::SegmentKind k
       has_viable_attempt |= replica_count + attempt.pending_replicas.size() == full_count;
       for (const auto& [target_id, error] : std::exchange(attempt.errors, {})) {
         ZS_PROBE("allocator.target_failed");
-        is_full |= error.code == ErrorCode::kNoSpace && services_.targets.lacks_zones(hint.zone_class);
+        is_full |= error.code == ErrorCode::kNoSpace && services_.targets.get_zones().lacks_zones(hint.zone_class);
         hint.avoided_targets.insert(hint.avoided_targets.begin(), target_id);
         cause = fmt::format("target_id={}: {}", target_id, error.message);
         if (&attempt == &attempts.back()) hedge_time = runtime.get_time();
@@ -186,7 +186,7 @@ pb::AllocateZoneRequest SegmentAllocator::make_request(const pb::Segment& segmen
                                                        pb::ZoneClass zone_class) const {
   pb::AllocateZoneRequest request;
   request.set_target_id(target_id);
-  *request.mutable_zone() = services_.targets.make_zone_request(target_id, zone_class);
+  *request.mutable_zone() = services_.targets.get_zones().make_zone_request(target_id, zone_class);
   pb::ReplicaHeader& header = *request.add_headers();
   header.set_segment_id(segment.segment_id());
   header.set_replica_id(services_.runtime.generate_random());

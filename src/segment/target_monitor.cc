@@ -1,15 +1,11 @@
 #include "segment/target_monitor.h"
 
 #include <algorithm>
-#include <boost/container/static_vector.hpp>
 #include <ranges>
 #include <set>
 #include <vector>
 
 #include "base/probe.h"
-#include "cluster/placeable_space.h"
-#include "cluster/zone_sizes.h"
-#include "protocol/relay_messages.h"
 #include "segment/placement.h"
 
 namespace zonestore {
@@ -28,10 +24,6 @@ constexpr size_t kMaxSpaceRequestCount = 16;
 constexpr size_t kMaxSmallClusterTargetCount = 32;
 // Bounds a thread's mean request rate at any target count. The cluster map supplies the counts that are not recent.
 constexpr Duration kMinSpaceRequestInterval = 8ms;
-// With 10 s, 4% of a slow gateway's bytes went directly. See journal/relayed-replication.md.
-constexpr Duration kRelayLinkLifetime = 60s;
-constexpr Duration kRelayLinkTestTimeout = 2s;
-constexpr Duration kRelayLinkRetestDelay = 500ms;
 
 // An allocation of no replicas changes nothing and returns the target's space.
 pb::AllocateZoneRequest make_probe_request(uint32_t target_id) {
@@ -92,36 +84,6 @@ void TargetMonitor::detect_silent_targets() {
   });
 }
 
-bool TargetMonitor::check_relay_link(uint32_t relay_id, uint32_t target_id) {
-  const TimePoint now = runtime_.get_time();
-  if (now >= next_link_cleanup_time_) {
-    next_link_cleanup_time_ = now + kRelayLinkLifetime;
-    erase_if(relay_links_,
-             [&](const auto& entry) { return std::max(entry.second.expiry_time, entry.second.next_test_time) <= now; });
-  }
-  RelayLink& link = relay_links_[{relay_id, target_id}];
-  if (now < link.expiry_time) return true;
-  if (now >= link.next_test_time) {
-    link.next_test_time = TimePoint::max();
-    scope_.spawn(test_relay_link(relay_id, target_id));
-  }
-  return false;
-}
-
-Task<> TargetMonitor::test_relay_link(uint32_t relay_id, uint32_t target_id) {
-  const auto reply = co_await call_target(relay_id, kTestRelayLink, {target_id}, kRelayLinkTestTimeout);
-  if (!reply) ZS_PROBE("target_monitor.relay_link_failed");
-  const TimePoint now = runtime_.get_time();
-  relay_links_[{relay_id, target_id}] = {.expiry_time = reply ? now + kRelayLinkLifetime : TimePoint::min(),
-                                         .next_test_time = now + kRelayLinkRetestDelay};
-}
-
-void TargetMonitor::record_relay_outcome(uint32_t relay_id, uint32_t target_id, bool has_succeeded) {
-  RelayLink& link = relay_links_[{relay_id, target_id}];
-  const TimePoint now = runtime_.get_time();
-  link.expiry_time = has_succeeded && now < link.expiry_time ? now + kRelayLinkLifetime : TimePoint::min();
-}
-
 void TargetMonitor::record_space(uint32_t target_id, const pb::TargetSpace& space) {
   TargetState& state = states_[target_id];
   state.space_time = runtime_.get_time();
@@ -160,7 +122,8 @@ bool TargetMonitor::has_faster_alternatives(uint32_t target_id, uint32_t latency
     const pb::TargetSpace* space = find_recent_space(other_id);
     if (space != nullptr && space->write_latency_ms() > latency_ms / kSlowLatencyRatio) continue;
     ++faster_count;
-    if (get_free_zone_count(other) > get_zone_floor(other, pb::ZONE_CLASS_LOG)) domains.insert(other.failure_domain);
+    if (get_free_zone_count(other) > zones_.get_zone_floor(other, pb::ZONE_CLASS_LOG))
+      domains.insert(other.failure_domain);
   }
   return 2 * faster_count > writable_count && domains.size() >= kReplicaCount;
 }
@@ -181,95 +144,6 @@ Duration TargetMonitor::get_write_latency(uint32_t target_id) const {
 uint32_t TargetMonitor::get_free_zone_count(const TargetInfo& target) const {
   const pb::TargetSpace* space = find_recent_space(target.target_id);
   return space == nullptr ? target.free_zone_count : std::min(space->free_zone_count(), target.total_zone_count);
-}
-
-uint32_t TargetMonitor::get_usable_zone_count(const TargetInfo& target) const {
-  if (is_slow(target.target_id) || has_undersized_zones(target)) return 0;
-  const pb::TargetSpace* space = find_recent_space(target.target_id);
-  const uint32_t zone_count = get_free_zone_count(target);
-  return space == nullptr ? zone_count : zone_count - std::min(zone_count, space->slow_free_zone_count());
-}
-
-void TargetMonitor::refresh_zone_capacities() {
-  std::vector<TargetZones> zones;
-  for (const auto& [target_id, target] : view_.get_targets()) {
-    if (is_writable(target) && target.zone_capacity_bytes > 0)
-      zones.push_back({target.failure_domain, target.total_zone_count, target.zone_capacity_bytes});
-  }
-  if (zones.empty()) return;
-  zone_capacity_bytes_ = std::ranges::min(zones, {}, &TargetZones::zone_capacity_bytes).zone_capacity_bytes;
-  min_zone_capacity_ = choose_min_zone_capacity(zones);
-}
-
-void TargetMonitor::set_range_count(uint32_t range_count) {
-  range_count_ = std::max(range_count, 1U);
-  refresh_zone_capacities();
-  std::map<std::string_view, double> zone_counts;
-  double free_count = 0;
-  double total_count = 0;
-  for (const auto& [target_id, target] : view_.get_targets()) {
-    if (!is_writable(target) || has_undersized_zones(target)) continue;
-    zone_counts[target.failure_domain] += target.total_zone_count;
-    free_count += get_free_zone_count(target);
-    total_count += target.total_zone_count;
-  }
-  placeable_segment_count_ = compute_placeable_space(zone_counts);
-  free_fraction_ = total_count > 0 ? free_count / total_count : 1;
-}
-
-double TargetMonitor::get_range_share(const TargetInfo& target) const {
-  const double zone_count = std::max(target.total_zone_count, 1U);
-  const double segment_share = zone_count / std::max(zone_count, placeable_segment_count_);
-  return range_count_ * segment_share;
-}
-
-uint32_t TargetMonitor::get_zone_floor(const TargetInfo& target, pb::ZoneClass zone_class) const {
-  return compute_zone_floor(zone_class, {target.total_zone_count, target.drive_count, get_range_share(target)});
-}
-
-bool TargetMonitor::has_data_zones(uint64_t segments_per_range) const {
-  return has_responsive_domains([&](uint32_t target_id) {
-    const TargetInfo& target = *view_.find_target(target_id);
-    const double zone_count = static_cast<double>(segments_per_range) * std::max(1.0, get_range_share(target));
-    return get_usable_zone_count(target) >= get_zone_floor(target, pb::ZONE_CLASS_DATA) + zone_count;
-  });
-}
-
-pb::ZoneRequest TargetMonitor::make_zone_request(uint32_t target_id, pb::ZoneClass zone_class) const {
-  pb::ZoneRequest request;
-  request.set_zone_class(zone_class);
-  if (const TargetInfo* target = view_.find_target(target_id)) request.set_floor(get_zone_floor(*target, zone_class));
-  return request;
-}
-
-bool TargetMonitor::has_zone(uint32_t target_id, pb::ZoneClass zone_class) const {
-  const TargetInfo* target = view_.find_target(target_id);
-  return target != nullptr && get_usable_zone_count(*target) > get_zone_floor(*target, zone_class);
-}
-
-bool TargetMonitor::may_have_full_drive(const pb::Replica& replica) const {
-  const pb::TargetSpace* space = find_recent_space(replica.target_id());
-  return space != nullptr && (space->full_drive_mask() & get_drive_bit(replica.drive_id())) != 0;
-}
-
-bool TargetMonitor::has_responsive_domains(absl::FunctionRef<bool(uint32_t)> is_eligible) const {
-  boost::container::static_vector<std::string_view, kReplicaCount> domains;
-  for (const auto& [target_id, target] : view_.get_targets()) {
-    if (!is_writable(target) || std::ranges::count(domains, target.failure_domain) > 0) continue;
-    if (!is_suspected(target_id) && is_eligible(target_id)) domains.push_back(target.failure_domain);
-    if (domains.size() == kReplicaCount) return true;
-  }
-  return false;
-}
-
-bool TargetMonitor::can_place_segment(pb::ZoneClass zone_class, std::span<const uint32_t> excluded_target_ids) const {
-  return has_responsive_domains([&](uint32_t target_id) {
-    return std::ranges::count(excluded_target_ids, target_id) == 0 && has_zone(target_id, zone_class);
-  });
-}
-
-bool TargetMonitor::lacks_zones(pb::ZoneClass zone_class) const {
-  return !can_place_segment(zone_class) && has_responsive_domains([](uint32_t) { return true; });
 }
 
 void TargetMonitor::refresh_space(Duration max_age) {

@@ -1,19 +1,16 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <map>
-#include <span>
 #include <unordered_map>
 
 #include "cluster/cluster_view.h"
-#include "policy/zone_floors.h"
 #include "protocol/target_methods.h"
 #include "rpc/rpc.h"
 #include "runtime/running_task.h"
 #include "segment/append_latency_model.h"
+#include "segment/relay_links.h"
+#include "segment/zone_forecast.h"
 
 namespace zonestore {
 
@@ -141,47 +138,19 @@ class TargetMonitor {
   // otherwise spend one hedge delay on each. In a large cluster it rarely meets more than one.
   void detect_silent_targets();
 
-  // Whether `relay_id` has recently reached `target_id`, and has not failed to since. If not, the link is tested in the
-  // background, which also opens its connection. Requires: Feature::kRelayedAppends.
-  bool check_relay_link(uint32_t relay_id, uint32_t target_id);
-  // After a failure, only a test makes the link count as working again.
-  void record_relay_outcome(uint32_t relay_id, uint32_t target_id, bool has_succeeded);
+  RelayLinks& get_relay_links() { return relay_links_; }
+  ZoneForecast& get_zones() { return zones_; }
+  const ZoneForecast& get_zones() const { return zones_; }
 
   void record_space(uint32_t target_id, const pb::TargetSpace& space);
+  // Returns null without a recent reply.
+  const pb::TargetSpace* find_recent_space(uint32_t target_id) const;
   // That of the target's fastest drive in a recent reply, or else 0.
   Duration get_write_latency(uint32_t target_id) const;
   // Returns the count in a recent reply, or else the count in the view.
   uint32_t get_free_zone_count(const TargetInfo& target) const;
-  // The same without the zones of slow drives. 0 if the target's zones are undersized.
-  uint32_t get_usable_zone_count(const TargetInfo& target) const;
   // Requests, in the background, the space of a few of the targets whose last report is older than `max_age`.
   void refresh_space(Duration max_age);
-
-  // Recomputes the floors and the totals below. Call it periodically.
-  void set_range_count(uint32_t range_count);
-  uint32_t get_zone_floor(const TargetInfo& target, pb::ZoneClass zone_class) const;
-  pb::ZoneRequest make_zone_request(uint32_t target_id, pb::ZoneClass zone_class) const;
-  // The rest predicts the targets' answers from their last replies, in order to avoid requests that they would refuse.
-  bool has_zone(uint32_t target_id, pb::ZoneClass zone_class) const;
-  // False positives are possible, so it is only for ranking.
-  bool may_have_full_drive(const pb::Replica& replica) const;
-  // Whether three failure domains have a responsive target, outside `excluded_target_ids`, with a zone for that class.
-  bool can_place_segment(pb::ZoneClass zone_class, std::span<const uint32_t> excluded_target_ids = {}) const;
-  // Whether three failure domains are responsive, but fewer have a zone for that class.
-  bool lacks_zones(pb::ZoneClass zone_class) const;
-  // Whether every range could place that many segments of ZONE_CLASS_DATA.
-  bool has_data_zones(uint64_t segments_per_range) const;
-  // Recomputes the next two from the view.
-  void refresh_zone_capacities();
-  // The smallest among the writable targets.
-  uint64_t get_zone_capacity_bytes() const { return zone_capacity_bytes_; }
-  // See choose_min_zone_capacity(). 0 until a target is writable.
-  uint64_t get_min_zone_capacity() const { return min_zone_capacity_; }
-  // Such a target keeps its replicas, but a new segment on it would waste most of two larger zones.
-  bool has_undersized_zones(const TargetInfo& target) const {
-    return target.zone_capacity_bytes > 0 && target.zone_capacity_bytes < min_zone_capacity_;
-  }
-  double get_free_fraction() const { return free_fraction_; }
 
  private:
   static constexpr Duration kNotificationTimeout = 2s;
@@ -199,11 +168,6 @@ class TargetMonitor {
     pb::TargetSpace space;
   };
 
-  struct RelayLink {
-    TimePoint expiry_time = TimePoint::min();  // It counts as working until then.
-    TimePoint next_test_time = TimePoint::min();
-  };
-
   template <typename Response>
   Task<Result<WithPayload<Response>>> await_call(uint32_t target_id, CallOptions options, RpcMessage request) {
     Call<Response> call;
@@ -218,35 +182,25 @@ class TargetMonitor {
     // One long pause must not raise the hedge delay for the next one.
     mean_round_trip_ += (std::min(duration, get_hedge_delay()) - mean_round_trip_) / 16;
   }
-  // See TargetShape::range_count.
-  double get_range_share(const TargetInfo& target) const;
-  bool has_responsive_domains(absl::FunctionRef<bool(uint32_t)> is_eligible) const;
   bool has_faster_alternatives(uint32_t target_id, uint32_t latency_ms) const;
   Result<void> check_responsiveness(const pb::Replica& replica, TimePoint start_time);
   Result<void> check_urgent_call(uint32_t target_id, TimePoint start_time);
-  const pb::TargetSpace* find_recent_space(uint32_t target_id) const;
   void send_request(RpcCall& call, uint32_t target_id, const CallOptions& options, RpcMessage&& request);
   void record_outcome(uint32_t target_id, const Result<RpcMessage>& reply);
   Task<> probe_target(uint32_t target_id);
-  Task<> test_relay_link(uint32_t relay_id, uint32_t target_id);
 
   Runtime& runtime_;
   RpcTransport& transport_;
   ClusterView& view_;
   CallTable unsent_calls_{runtime_};  // Ends the calls to unknown targets.
   std::unordered_map<uint32_t, TargetState> states_;
-  boost::unordered_flat_map<std::pair<uint32_t, uint32_t>, RelayLink> relay_links_;  // By relay and target.
-  TimePoint next_link_cleanup_time_;
   TimePoint answered_call_time_;  // The latest start of a call that has been answered.
   AppendLatencyModel append_latency_model_;
   Duration mean_supervised_duration_{};
   Duration mean_round_trip_{};  // Of allocations and probes.
-  uint32_t range_count_ = 1;
-  double placeable_segment_count_ = 0;
-  uint64_t zone_capacity_bytes_ = UINT64_MAX;
-  uint64_t min_zone_capacity_ = 0;
-  double free_fraction_ = 1;
   size_t suspected_count_ = 0;
+  ZoneForecast zones_{view_, *this};
+  RelayLinks relay_links_{runtime_, *this};
   TaskScope scope_;
 };
 

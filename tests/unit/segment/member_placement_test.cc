@@ -115,8 +115,9 @@ TEST_F(MemberPlacementTest, OnlyAPreferredTargetLendsAZone) {
   for (uint32_t index = 0; index < 12; ++index) view.add_target(index, 1000);
   set_code(2, 2);
   for (const uint32_t target_id : {1, 2, 3}) {
-    while (monitor.has_zone(target_id, pb::ZONE_CLASS_OVERFLOW)) --view.edit_target(target_id).free_zone_count;
-    ASSERT_TRUE(monitor.has_zone(target_id, pb::ZONE_CLASS_RECLAIM));
+    while (monitor.get_zones().has_zone(target_id, pb::ZONE_CLASS_OVERFLOW))
+      --view.edit_target(target_id).free_zone_count;
+    ASSERT_TRUE(monitor.get_zones().has_zone(target_id, pb::ZONE_CLASS_RECLAIM));
   }
   hint.zone_class = pb::ZONE_CLASS_RECLAIM;
   hint.preferred_targets = {1, 2};

@@ -162,8 +162,8 @@ TEST_P(RelayLinkTest, DelayBeforeTheRelayMakesNoOtherTargetSuspect) {
   runtime.run_for(15ms);
   EXPECT_EQ(append->count_successes(), 3);
   EXPECT_THAT(list_suspected_indexes(), ElementsAre(relay_index));
-  EXPECT_TRUE(monitor.check_relay_link(segment.replicas(relay_index).target_id(),
-                                       segment.replicas(get_failed_index()).target_id()));
+  EXPECT_TRUE(monitor.get_relay_links().check_relay_link(segment.replicas(relay_index).target_id(),
+                                                         segment.replicas(get_failed_index()).target_id()));
 }
 
 INSTANTIATE_TEST_SUITE_P(Positions, RelayLinkTest, testing::Values(1, 2));
