@@ -47,7 +47,7 @@ class ReplicatedAppendTest : public TargetFixture,
     has_ended = false;
     failed_indexes.clear();
     append.emplace(monitor, segment, static_cast<Listener&>(*this));
-    append->start(request, payload, Replication::kRelay, next_record_number);
+    append->start(request, payload, get_default_relay_index(segment), next_record_number);
     runtime.run_for(5ms);
     return copy_count;
   }
