@@ -43,8 +43,8 @@ A range now reports `awaits_index`. The controller had compared the text of its 
 
 ## The rig
 
-The machine was shared, and had a load of 40 to 110 on its 32 cores, so these times are upper bounds. Three changes to the rig itself preceded the second column:
-the controller and etcd have four cores that no stub uses, a process has 10 stub targets instead of 100, and each process has its own loopback address. Without the first two, one run collapsed:
+The machine was shared, and had a load of 40 to 110 on its 32 cores, so these times are upper bounds. Two changes to the rig itself preceded the second column, so the columns are not strictly comparable:
+the controller and etcd have four cores that no stub uses, and a process has 10 stub targets instead of 100. Without them, one run with the map fetch collapsed:
 the controller got a quarter of a core, and each late process made 100 targets late at once.
 
 | Recovery, one run each | Before | After |
@@ -57,4 +57,10 @@ the controller got a quarter of a core, and each late process made 100 targets l
 | A new controller assigns every range | 21.0 s | 12.8 s |
 
 In the second column, the stubs got about five of their twelve cores during the controller's start, and the controller excluded some for their late probes. 17 of the restarted gateways found no free port,
-so the ranges awaited them for the last 2 s. Two further runs did not complete their set-up, with four cores in all.
+and the ranges probably awaited them for the last 2 s. Each process now has its own loopback address. Three further runs, at a load of 100 to 147, got three to five cores in all, and did not complete their set-up.
+
+## The size of the code
+
+The goal was to end below the 9,164 lines that `controller/` and `cluster/` had in 0.3.0. **They have about 11,950.** A reading of all of them found no further mechanism that another had replaced.
+The six detectors that the link monitor replaced had 1,040 lines, and their successors have about 1,300. The rest of the growth is etcd's supervision and the health rules that came from `cli/` (580),
+the cluster version and the coding switch (470), and process members (600). Registration and heartbeats per thread remain only for the upgrade from 0.3.0, and can go in the next release.
