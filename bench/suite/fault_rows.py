@@ -4,6 +4,7 @@ import contextlib
 import functools
 import json
 import os
+import re
 import signal
 import threading
 import time
@@ -25,6 +26,7 @@ DOWNTIME_S = 5
 SLOW_RUN_S, SLOW_PAUSE_S = 0.005, 0.09
 LOSS_PERCENT = 20
 MIN_TARGET_COUNT = 12
+MAX_DRAINED_LATENCY_MS = 1000
 
 Fault = Callable[[PartitionableCluster], contextlib.AbstractContextManager[None]]
 
@@ -105,6 +107,11 @@ def run_loaded_cluster(testbed: Testbed, **overrides: object) -> Iterator[tuple[
 def wait_for_recovery(cluster: PartitionableCluster, load: FleetLoad) -> None:
     wait_until(lambda: all(node["state"] == "up" for node in cluster.get_status()["nodes"]), "all nodes are up", 120)
     load.wait_until_steady(timeout_s=120)
+
+    def is_backlog_drained() -> bool:
+        return float(re.findall(r" max +([\d.]+) ms", load.log_path.read_text())[-1]) < MAX_DRAINED_LATENCY_MS
+
+    wait_until(is_backlog_drained, "the generator has sent its backlog", 120)
 
 
 def describe_wait(name: str, load: FleetLoad, start_unix_s: float, end_unix_s: float, outage_s: float = 0) -> Figure:
