@@ -54,7 +54,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [relayed-replication.md](relayed-replication.md) | One target relays a round to the other two |
 | | [overload.md](overload.md) | Load shedding, credits, read pacing, TLS reconnects and stalled readers |
 | | [stale-drive-readmission.md](stale-drive-readmission.md) | A needed stale drive serves again with its contents, instead of being erased |
-| | [write-queue.md](write-queue.md) | The owner orders writes by their first attempt, with tickets and grants |
+| | [write-queue.md](write-queue.md) | The owner orders writes by their first attempt, with tickets and grants; waits under faults at 85% full |
 | | [read-path.md](read-path.md) | The chunk cache, zero-copy replies and vectorized MD5 |
 | | [large-bodies.md](large-bodies.md) | Copies at the targets, hashing on worker threads, and the limits of one stream |
 | | [owner-routing.md](owner-routing.md) | A port per thread, and how HAProxy learns the owners |

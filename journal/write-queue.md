@@ -116,11 +116,99 @@ except in the first run of `outage-backlog`. No idle machine has run these rows,
 **The goodput target is met, and the bound after an outage is still missed**, also in the order of arrival. The first second after the restart served about half of the later rate, whose cause was not found.
 The 503s doubled, probably because the wait for GC now counts toward the 200 ms. That was not examined. Nor were the two runs that drained below the peak: the machine's load or a regression may have caused them.
 
-## Not built
+## Without credits
 
-| Part of the first design | Why not |
+Three rules still decided about one backlog: the credits, a deadline at the sender and one at the owner. Both refused after 200 ms, even if the write's turn was next.
+On separate machines, an open loop of 2 KiB appends at 80% of the closed loop's rate never recovered from one stall, and got thousands of 503s per second.
+
+| Mechanism | Now |
 | --- | --- |
-| An immediate 503 if the bytes ahead exceed a deadline of 4 s | Clients that retry without a delay would [use up the CPU](overload.md), and existing tests require a refusal within 450 ms of a backlog that 4 s would serve. A first attempt is refused after 200 ms |
+| `CreditIssuer`'s shares, the credits' expiry, and their exception for 507 | Deleted. A sender has a fixed allowance: 24 MiB divided by the threads, and at most 3 MiB. Beyond it, and for 1 s after a refusal, writes send tickets. Replies state that allowance only for senders of 0.3.0 |
+| Its window | Stays, as `WindowSizer` |
+| `CreditQueue` | `SendWindow`, with a fixed limit. Only requests without a payload wait there, and writes before finalization |
+| Both deadlines, and the ages that the owner sent to the senders | Deleted. Every 25 ms the queue sheds the writes whose turn is over 1 s away at its measured rate, plus a quarter of their age. The 4 s of any request end every wait |
+| `admit_body` | Its own deadline is gone. As `request_grant`, it still puts a large body's ticket in the queue before the body is read |
+
+- **A write is shed at most once per second,** which is its Retry-After. The generator retries after 5 ms, and would otherwise upload each body dozens of times.
+- **An admitted write keeps its seniority** for as long again as it waited, up to 2 s. A duplicate, or the retry of a client that had just timed out, started at the back and waited 2 to 4 times the p99.
+- A ticket leaves the queue when its client has closed, and an unused grant returns its tokens. These three were not measured apart. Together, `WriteBacklogTest` went from 13.6 to 12.6 s.
+- **The first rate estimate covered 0.1 to 0.2 s.** Each brief stall then shed most of the queue: 20,000 503s in a run in which no write waited 1 s. It is now the higher of that and the mean of 1 to 2 s.
+
+All figures below are from a machine with a load of 40 to 130, so differences of 10% mean nothing.
+
+### The limit
+
+`overload` on three server cores with 2,048 connections, one run each. The generator's attempts time out after 0.5 s.
+
+| Limit of a first attempt | Appends/s | 503s | Timeouts |
+| --- | --- | --- | --- |
+| 0.2 s | 3,095 | 69,788 | 1,234 |
+| 0.4 s | 1,749 (not explained) | 29,744 | 18,716 |
+| 1 s (chosen) | 3,262 | 20,895 | 18,621 |
+| 4 s | 2,985 | 2,331 | 27,921 |
+
+A longer limit saves uploads and the few attempts of an SDK. But 4 s of bodies exceed a gateway thread's 256 MiB, whose refusals know no order.
+
+**Most 503s of the 2 KiB case were not the queue's.** The HTTP server refused requests that had waited 100 ms in epoll, although a refusal costs nearly as much as such an append. One run each, after a stall of 0.4 s:
+
+| That limit | 4,096 connections: 503s; timeouts; the backlog | 8,000 connections: longest wait |
+| --- | --- | --- |
+| 100 ms | 73,193; 1,249; lasts | 13.2 s |
+| 300 ms (chosen) | 6,075; 7,122; shrinks | 8.4 s |
+| 1 s | 82; 4,527; shrinks | 9.1 s, and the rate is near zero for most of 30 s |
+
+With 8,000 connections the clients' reconnections take the CPU at any limit. That is not solved.
+
+### Before and after
+
+Both versions ran side by side, on six server cores each, with `--peak-rate 4000` and 2,048 connections. In the first three pairs the new one had the short rate estimate, and in the last three also other changes of 0.4.0.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Closed loop: CPU per append in µs | 558, 643, 619; 599, 596, 677 | 610, 577, 598; 622, 594, 583 |
+| Its appends/s | 4,724, 4,306, 4,639; 4,653, 4,698, 2,789 | 4,359, 4,422, 4,418; 4,493, 4,478, 5,446 |
+| `overload`: appends/s | 5,028, 5,072, 5,450; 4,676, 4,530, 3,897 | 4,852, 5,342, 4,322; 4,268, 4,303, 7,614 |
+| Its goodput / closed loop | 99 to 137% | 92 to 126% |
+| Its 503s; timeouts, in the last three | 33,000 to 57,000; 1,200 to 4,500 | 0 to 1,600; 1,300 to 23,000 |
+| Its longest wait in s, in three further pairs with a timeout of 2 s | 1.7, 1.7, 1.5 | 1.1, 1.0, 0.9 |
+| `outage-backlog`: latency / bound | 1.14, 1.15, 1.15; 1.07, 1.12, 1.07 | 1.21, 1.12, 1.19; 1.08, 1.14, 1.07 |
+| The same in the order of arrival | 1.04, 1.05, 1.05; 0.97, 1.01, 0.97 | 1.11, 1.01, 1.08; 0.99, 1.14, 0.98 |
+
+- **Clients with a timeout of 0.5 s now time out instead of getting 503.** Without the last pair, whose cores were unequally loaded, that cost 7% of the goodput.
+- **The bound after an outage is still missed, and the queue is not the cause.** The row starts the gateways in turn, so the second is up about 0.5 s after the first. The controller waits 0.4 s for it, and then gives the first
+  all ranges. They move 1 to 1.7 s later, and each move loses the order. That fits the half rate of the first second, but was not tested by starting both at once.
+
+### The window on a network with jitter
+
+On 368 machines, the window shrank in a fifth of all intervals, where round trips took 10 to 70 ms. One simulated owner, with 4 to 35 ms per message and 0.2% loss, did:
+
+| Target latency | Writes per second | `RefusedWritesDoNotStarve`, on a saturated link |
+| --- | --- | --- |
+| The minimum plus 20 ms (kept) | 359 | Passes |
+| 100 ms | 410 | Passes |
+| 150 ms | 764 | Fails: 1,860 ms against 1,532 |
+
+No threshold serves both. A window would have to test whether the latency follows its size, which was not built.
+
+## The 10 s bound at 85% full
+
+`fault-waits` ran six times, with 3 gateways, 12 targets of 640 zones of 1 MiB and 3 etcd members on three cores. The load was 2,100 appends/s: 70% of an assumed peak of 3,000, where the closed loop did 3,925.
+`restart-waits` ran five times, with 480 zones and 1,400 appends/s. No history had a violation. Each cell is the longest wait of any request in any run, in s.
+
+| Node | Slow | 20% loss | Receives nothing | Sends nothing |
+| --- | --- | --- | --- | --- |
+| Gateway | 4.7 | 4.3 | 3.5 | 3.3 |
+| Target | 4.5 | 2.9 | 2.9 | 2.8 |
+| Active controller | 0.7 | 0.4 | 3.7 | 0.5 |
+| etcd's leader | 0.7 | 6.3 | 2.9 | 2.9 |
+
+With one node of each role cut off together it was 7.8 s. After the last start it was 0.8 s when all gateways had been killed, and 1.7 s when all processes had.
+
+- **With the wait for one of the generator's 2,048 connections, one run reached 10.5 and 12.3 s.** Its backlog grew over consecutive faults of gateways, because the row did not yet let it drain between them. The other runs had at most 8.3 s.
+- **While a target is out, the rate falls to half of the load within 8 s.** This cluster replaces its data in 16 s, so the other eleven fill towards 93%, and GC copies three times as much per append. A fault much longer than 12 s would exceed the bound.
+  That probably also explains the [earlier waits of 16 to 120 s](independent-check-of-the-data-path.md).
+
+## What remains
 
 A failover or a move loses the record of first attempts. Each owner has its own order, so a hot range can wait longer than the cluster's backlog explains.
-`HighFillKnownIssueTest` and `FewZonesKnownIssueTest` depend on GC's rate and on the floors, which no order of admission changes.
+`HighFillKnownIssueTest` [depends on GC's rate](bugs/long-waits-at-high-fill.md), which no order of admission changes.
