@@ -105,7 +105,7 @@ class StaleDriveTest : public ScenarioTest {
   }
 
   // Returns the targets of the trip. The first is down, and the stale image of the third has the trip.
-  std::vector<Node*> write_trip_after_recent_images() {
+  std::vector<Node*> write_trip_after_recent_images(Duration restart_duration = {}) {
     for (Node* target : cluster.get_nodes(Role::kTarget))
       recent_images.emplace(target, target->drives.front().take_snapshot());
     put_object("filler", 4 * kChunkSize);  // It fills the segment that those images have.
@@ -116,6 +116,7 @@ class StaleDriveTest : public ScenarioTest {
     images.at(holders[2]) = holders[2]->drives.front().take_snapshot();
     holders[2]->process.crash_process();
     holders[2]->process.start_process();
+    if (restart_duration > Duration()) simulator.run_for(restart_duration);
     // The controller forgets the first drive's write count.
     Process& controller = cluster.get_nodes(Role::kController).front()->process;
     controller.crash_process();
@@ -334,8 +335,10 @@ class UndetectedRollbackTest : public StaleDriveOwnerTest {
 
 // The drive that has rolled back lacks the trip's segment, as it would after a release.
 TEST_P(UndetectedRollbackTest, AbsentReplicaOfALiveSegmentDoesNotPermitErasure) {
-  const std::vector<Node*> holders = write_trip_after_recent_images();
+  // If two targets of the trip are absent at once, it can get a copy on the fourth, which rightly permits the erasure.
+  const std::vector<Node*> holders = write_trip_after_recent_images(/*restart_duration=*/500ms);
   simulator.run_for(60s);  // The next checkpoint goes to the other three targets.
+  ASSERT_THAT(locate_trip(), testing::UnorderedElementsAreArray(holders));
   expect_stale_drive_kept(holders);
 }
 

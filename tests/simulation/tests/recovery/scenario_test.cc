@@ -176,7 +176,7 @@ TEST_F(ScenarioTest, FullClusterFailsOverAndAcceptsWritesAfterDelete) {
 }
 
 TEST_F(ScenarioTest, RecoveryRewritesMoreSegmentsThanAreFree) {
-  append_chunks(285);
+  append_chunks(250);  // The second checkpoint, which would leave a short tail, can start soon after this count.
   const pb::ObjectPlacement placement = run_task(cluster.call_gateway<pb::ObjectPlacement>([&](GatewayThread thread) {
                                           return thread.service.locate_object(trip);
                                         })).value();
