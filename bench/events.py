@@ -23,6 +23,7 @@ from support.s3 import ISOLATION_VARIABLES
 from support.webhook import Receiver, make_rule, put_rules, run_receiver
 
 BUCKET = "events"
+WARM_UP_S = 10  # A new bucket is in one range, which has to split first.
 
 
 class TimingReceiver(Receiver):
@@ -52,11 +53,12 @@ def put_objects(cluster: Cluster, rate: int, duration_s: float) -> JsonObject:
         labels = {"operation": "PutObject", "status": "200"}
         return sum(cluster.sum_metric(name, "zonestore_s3_requests_total", **labels) for name in names)
 
+    start_count = count_puts()
     start_cpu_s, _ = sum_gateway_usage(cluster)
     flags = [f"--rate={rate}", f"--duration={duration_s}", "--object-size=64", "--threads=2", "--no-audit"]
     cluster.run_command("bench", "put", f"--bucket={BUCKET}", *flags)
     cpu_s, resident_bytes = sum_gateway_usage(cluster)
-    put_count = int(count_puts())
+    put_count = int(count_puts() - start_count)
     return {
         "put_count": put_count,
         "puts_per_second": round(put_count / duration_s),
@@ -96,8 +98,8 @@ def main() -> None:
     parser.add_argument("mode", choices=["off", "delivery", "backlog"], help="without rules, or the receiver's state")
     parser.add_argument("--rate", type=int, default=40_000, help="PUTs per second")
     parser.add_argument("--duration", type=float, default=20, help="in seconds")
-    parser.add_argument("--gateways", type=int, default=4)
-    parser.add_argument("--drive-size", default="2GiB")
+    parser.add_argument("--gateways", type=int, default=6)
+    parser.add_argument("--drive-size", default="3GiB")
     arguments = parser.parse_args()
     os.environ.update(ISOLATION_VARIABLES)
     shape = {"gateways": arguments.gateways, "targets": 3, "drives": 1, "drive_size": arguments.drive_size}
@@ -114,14 +116,18 @@ def main() -> None:
             put_rules(client, BUCKET, make_rule(receiver.name))
         if arguments.mode == "backlog":
             receiver.status = HTTPStatus.SERVICE_UNAVAILABLE
+        put_objects(cluster, arguments.rate, WARM_UP_S)
+        warm_up_event_count = len(receiver.delays_s)
         result = put_objects(cluster, arguments.rate, arguments.duration)
+        result["object_count"] = sum(row["object_count"] for row in cluster.get_status()["ranges"])
         result["index_bytes"] = sum(row["index_bytes"] for row in cluster.get_status()["ranges"])
         if arguments.mode == "backlog":
             result |= drain_backlog(cluster, receiver)
         elif arguments.mode == "delivery":
             wait_for_keys(cluster, receiver)
-            percentiles = statistics.quantiles(receiver.delays_s, n=100)
-            delays_s = {"p50": percentiles[49], "p99": percentiles[98], "max": max(receiver.delays_s)}
+            measured_s = receiver.delays_s[warm_up_event_count:]
+            percentiles = statistics.quantiles(measured_s, n=100)
+            delays_s = {"p50": percentiles[49], "p99": percentiles[98], "max": max(measured_s)}
             result |= {f"delay_{name}_ms": round(1000 * delay_s) for name, delay_s in delays_s.items()}
         result["repeated_key_count"] = len(receiver.delays_s) - len(receiver.keys)
     print(json.dumps(result))
