@@ -175,8 +175,9 @@ Both versions ran side by side, on six server cores each, with `--peak-rate 4000
 | The same in the order of arrival | 1.04, 1.05, 1.05; 0.97, 1.01, 0.97 | 1.11, 1.01, 1.08; 0.99, 1.14, 0.98 |
 
 - **Clients with a timeout of 0.5 s now time out instead of getting 503.** Without the last pair, whose cores were unequally loaded, that cost 7% of the goodput.
-- **The bound after an outage is still missed, and the queue is not the cause.** The row starts the gateways in turn, so the second is up about 0.5 s after the first. The controller waits 0.4 s for it, and then gives the first
-  all ranges. They move 1 to 1.7 s later, and each move loses the order. That fits the half rate of the first second, but was not tested by starting both at once.
+- **The bound after an outage is still missed, by both versions alike.** The row starts the gateways in turn, so the second is up about 0.5 s after the first. The controller waits 0.4 s for it, and then gives the first
+  all ranges. They move 1 to 1.7 s later, and each move loses the order. That is at most a part of the cause: with the gateways up 0.2 s apart, two runs on three cores had 1.17 and 1.16, or 1.03 and 1.01
+  in the order of arrival. A third, with 0.8 s between them, had 1.51 and 1.33. No idle machine has run the row.
 
 ### The window on a network with jitter
 
