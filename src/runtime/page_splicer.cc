@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/socket.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <climits>
 
 #include "base/file_descriptor.h"
 #include "base/log.h"
@@ -37,15 +39,10 @@ struct Pipe {
   FileDescriptor null_device;
 };
 
-}  // namespace
-
-ssize_t splice_pages(int socket, std::span<const iovec> vectors) {
+ssize_t splice_pages(int socket, const msghdr& message) {
   thread_local Pipe pipe;
-  if (!pipe.is_usable) {
-    const msghdr message{.msg_iov = const_cast<iovec*>(vectors.data()), .msg_iovlen = vectors.size()};
-    return sendmsg(socket, &message, MSG_NOSIGNAL);
-  }
-  const ssize_t piped_bytes = vmsplice(pipe.write_end.get(), vectors.data(), vectors.size(), SPLICE_F_NONBLOCK);
+  if (!pipe.is_usable) return sendmsg(socket, &message, MSG_NOSIGNAL);
+  const ssize_t piped_bytes = vmsplice(pipe.write_end.get(), message.msg_iov, message.msg_iovlen, SPLICE_F_NONBLOCK);
   if (piped_bytes < 0) return -1;
   const ssize_t sent_bytes = splice(pipe.read_end.get(), nullptr, socket, nullptr, piped_bytes, SPLICE_F_NONBLOCK);
   if (const ssize_t unsent_bytes = piped_bytes - std::max<ssize_t>(sent_bytes, 0); unsent_bytes > 0) {
@@ -53,6 +50,20 @@ ssize_t splice_pages(int socket, std::span<const iovec> vectors) {
              "cannot discard unsent_bytes={}: {}", unsent_bytes, describe_errno());
   }
   return sent_bytes;
+}
+
+}  // namespace
+
+SendOutcome send_buffers(int socket, const BufferChain& bytes, bool by_reference) {
+  std::array<iovec, IOV_MAX> vectors;
+  msghdr message{.msg_iov = vectors.data()};
+  size_t offered_bytes = 0;
+  for (const Buffer& buffer : bytes) {
+    if (message.msg_iovlen == vectors.size()) break;
+    vectors[message.msg_iovlen++] = {.iov_base = const_cast<char*>(buffer.data()), .iov_len = buffer.size()};
+    offered_bytes += buffer.size();
+  }
+  return {offered_bytes, by_reference ? splice_pages(socket, message) : sendmsg(socket, &message, MSG_NOSIGNAL)};
 }
 
 }  // namespace zonestore

@@ -73,6 +73,12 @@ class Stream {
     return write_all(std::move(bytes), stall_timeout);
   }
 
+  // Like write_all(), but a worker thread may still be sending the bytes when it returns. The next write of either kind
+  // follows them, and reports their failure. For a long transfer, which must end with write_all().
+  virtual Task<Result<void>> write_behind(BufferChain bytes, Duration stall_timeout) {
+    return write_all(std::move(bytes), stall_timeout);
+  }
+
   // Sends the end of the stream. Reading remains possible.
   virtual Task<> shutdown_write() = 0;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "runtime/background_sender.h"
 #include "runtime/socket_address.h"
 #include "runtime/stream.h"
 
@@ -25,6 +26,7 @@ class TcpStream final : public Stream {
   Task<Result<void>> write_all_by_reference(BufferChain bytes, Duration stall_timeout) override {
     return write_bytes(std::move(bytes), stall_timeout, /*by_reference=*/true);
   }
+  Task<Result<void>> write_behind(BufferChain bytes, Duration stall_timeout) override;
   Task<size_t> wait_for_write_capacity(Duration timeout) override;
   size_t try_write(std::string_view bytes) override;
   Task<> shutdown_write() override;
@@ -49,6 +51,8 @@ class TcpStream final : public Stream {
   TimePoint arrival_time_;
   size_t backdated_byte_count_ = 0;  // The next unread bytes, which count as arrived at backdated_time_.
   TimePoint backdated_time_;
+  TimePoint write_behind_time_;
+  std::unique_ptr<BackgroundSender> background_sender_;
 };
 
 }  // namespace zonestore

@@ -38,6 +38,31 @@ TEST(SocketAddressTest, ParsesOnlyHostAndPort) {
   }
 }
 
+// The receiver starts late, so the worker stops at a full socket with bytes in its queue.
+TEST_F(StreamTest, WritesBehindKeepTheirOrder) {
+  const std::string expected = make_random_bytes(40'000'000);
+  const auto sender = open_stream(address);
+  const auto receiver = accept_stream();
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> {
+    Buffer rest = Buffer::copy_from(expected);
+    while (rest.size() > 1'000'000)
+      require_value(co_await sender->write_behind(rest.take_prefix(500'000), kTestTimeout));
+    require_value(co_await sender->write_all(rest, kTestTimeout));
+    co_await sender->shutdown_write();
+  });
+  run_for(50ms);
+  EXPECT_TRUE(read_text(*receiver) == expected);
+}
+
+TEST_F(StreamTest, WriteBehindReportsAStalledPeer) {
+  const auto sender = open_stream(address);
+  const Buffer bytes = Buffer::copy_from(std::string(500'000, 'x'));
+  Result<void> written;
+  for (int count = 0; written && count < 200; ++count) written = loop.run_task(sender->write_behind(bytes, 50ms));
+  EXPECT_TRUE(has_error(written, ErrorCode::kTimeout));
+}
+
 TEST_F(StreamTest, PrioritizedStreamOvertakesBacklog) {
   constexpr size_t kStreamCount = 400;
   std::vector<std::unique_ptr<Stream>> senders;
