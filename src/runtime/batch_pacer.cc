@@ -31,7 +31,8 @@ constexpr int kMaxMissingWriteCount = 48;
 // A busier thread needs less time to collect a batch, and has less latency to spare.
 constexpr double kWritesPerPeriod = 2.4;
 constexpr Duration kMaxPeriod = 2500us;
-constexpr int kPeriodsPerRound = 4;
+// It falls to half with the period. Near saturation, long iterations fill rounds, and a wait only adds to the tail.
+constexpr int kMaxPeriodsPerRound = 4;
 
 }  // namespace
 
@@ -53,7 +54,11 @@ void BatchPacer::record_write(TimePoint now, int64_t unix_time_ms, bool is_concu
   }
 }
 
-BatchPacer::Duration BatchPacer::get_round_interval(TimePoint now) const { return kPeriodsPerRound * get_period(now); }
+BatchPacer::Duration BatchPacer::get_round_interval(TimePoint now) const {
+  // A shorter delay would let some closed loops pass the trial.
+  const double share = now < start_time_ + kTrialLength ? 1 : std::max(0.5, 1.0 * period_ / kMaxPeriod);
+  return std::chrono::duration_cast<Duration>(share * kMaxPeriodsPerRound * get_period(now));
+}
 
 // `now` is the start of the slot. A thread whose first write comes later must not try after the others.
 void BatchPacer::start_slot(TimePoint now, int64_t slot_number) {
