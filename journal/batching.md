@@ -104,6 +104,12 @@ Queries are forwarded on the bulk lane, and an RPC connection leaves the set wit
 The first request of a new connection still waits for it.
 
 Five alternating phases at 4,000/s on 8 server cores of a loaded machine: HEAD's median fell from 3.4 to 1.2 ms, and an append cost 588 µs instead of 572.
+At 10,000/s on an idle machine, three or four alternating phases gave 1.7 instead of 4.0 ms, for 549 µs instead of 532.
+
+**Reads are still slower than in 0.3.0.** In three alternating runs at that rate, HEAD's median was 1.5 ms against 0.8, and a trip's 4.9 against 4.3. A likely cause, which was not measured: the iteration that a read starts also serves the
+writes that have collected, and its barrier shares their round.
+
+Near saturation a round now follows every second period: see [peak-rate.md](peak-rate.md). Without `LoopPacer` the p99 there was 63 to 97 ms instead of 25 to 79, so all three pacers remain.
 
 ## What remains
 

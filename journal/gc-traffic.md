@@ -69,3 +69,7 @@ Three alternating runs of `bench/compare` on an idle virtual machine with 32 AMD
 **Both goals are missed.** `wide-default-zones` reaches 1.34 times 0.3.0, not 2.2, and is limited by CPU. `default-cluster` shows no gain in its rate, where the goal was 2.5 times, although WA fell by a third.
 By calculation it now moves at most 1.5 GB/s, so on that disk something other than bytes limits it. Smaller zones need four times the headers, footers and resets, and a relayed copy adds a hop to the evacuation
 whose duration paces the writes. Neither was measured apart there. The next step is that row with `--cluster zone-size=2064KiB`, and with separate copies.
+
+That step was taken later, with the disk's counters, in phases of 3 s on an otherwise idle machine. The disk was 95 to 100% busy in every phase, and its speed varied with the host: between 0.6 and 2.8 GB/s of reads and writes.
+The rate followed it, from 200 to 3,000 appends/s, so neither zones of 2,064 KiB (WA 2.3 against 1.9 in the warm-up), separate copies, GC at three times its rate, four evacuations per range nor the removal of the throttle showed a gain.
+An append costs about 6 writes of 65 KB and 3 reads of 80 KB. Gateway threads were under 40% busy, so more threads or ranges cannot help. What remains is fewer requests: by the code, a zone takes five small writes besides its data.

@@ -45,6 +45,9 @@ It may now have 16 while one is full. Payloads that were sent need new zones aft
 With 12 cores and four rounds, zones of 64 MiB gave 0.59 instead of 0.48. One thread still receives and sends all parts of an upload, for 0.4 to 0.7 s per GB here.
 To pass that limit, the gateway that receives a part would have to write it to a segment itself, as the targets do for a copy.
 
+On an idle machine the owner's thread was 88% busy at 0.92 to 1.02 GB/s. Relaying its large rounds on loopback too gave 0.85 to 1.06 at 70 to 80%, a fixed write window of 48 MiB 1.14, and both 1.13 and 1.22.
+That is too little for another mode of replication, so neither was kept.
+
 ## One download
 
 The gateway's thread is the limit. Of its time, sending has 43%, `recv` 21%, and the CRC 7%. The two copies themselves are 27%.
@@ -55,9 +58,22 @@ The gateway's thread is the limit. Of its time, sending has 43%, `recv` 21%, and
 | Splicing to the client | | Not built. A local client or proxy reads the pages after TCP has acknowledged them, so it could get another object's bytes |
 | `MSG_ZEROCOPY` | | Not built. It copies on loopback, so no test here could show its gain |
 | `TCP_NOTSENT_LOWAT` of 4 MB for long responses | 1.24, 1.20 | No gain |
-| A worker thread that sends while the loop receives ([patch](write-behind.patch)) | 1.32, 1.21; with the former 1.13, 1.05 | No gain, and 10 to 45% more of the gateway's CPU. It needs an idle core, which this machine lacked, and does not help TLS |
+| A worker thread that sends while the loop receives | 1.32, 1.21; with the former 1.13, 1.05 | No gain, and 10 to 45% more of the gateway's CPU. It needs an idle core, which this machine lacked, and does not help TLS |
 
-So the target of twice the rate is missed. Ranged reads through several gateways remain the way to a faster download.
+That machine was too loaded to judge the last option. On an idle one, a prototype's variants alternated on one cluster, in phases of 1.5 s:
+
+| Variant | GB/s | The gateway's cores |
+| --- | --- | --- |
+| Unchanged | 2.38, 2.09 | 1.1 |
+| **A worker with a queue of 1.5 MiB** | 3.55, 2.77 | 1.8 |
+| That, with `TCP_NOTSENT_LOWAT` of 4 MiB; and with batches of 2 MiB too | 2.83; 2.68, 2.30 | 1.5 |
+| Only that limit; only those batches | 2.38; 2.59 | 1.1 |
+| A worker without a queue, which the loop awaits for each batch | 1.82 to 2.23 | 1.3 |
+
+So `BackgroundSender` now takes over a response that has passed 8 MiB at over 1 GB/s, at most one per thread, and not with TLS. Three alternating runs gave 3.01, 2.93 and 3.15 GB/s, against 2.30, 2.70 and 2.61 in 0.3.0,
+which the code had equalled before. By the table, such a stream costs the gateway about a fifth more CPU per byte.
+
+The target of twice the rate is still missed. Ranged reads through several gateways remain the way to a faster download.
 
 ## Result
 

@@ -35,3 +35,10 @@ Single runs of the main job on a loaded machine, with 8 server cores and 12 GiB,
 | That, and no lease keeps a dead segment once GC copies | 1.91 | 2.32, 2.48, 2.33 |
 
 These runs are noisy. With 24 GiB, the first phase had 4.03 with the defect, 3.12 with the revert and 3.23 with the fix.
+
+Three alternating runs of the fix and of 0.3.0, on an idle machine:
+
+| WA | 0.3.0 | With the fix |
+| --- | --- | --- |
+| At 2,000/s | 2.42, 2.22, 1.89 | 2.7, 2.4, 2.2 |
+| At 10,000/s | 2.34, 2.33, 2.19 | 2.3, 2.2, 2.3 |
