@@ -27,7 +27,10 @@ constexpr int kUrgentMergeFactor = 15;
 }  // namespace
 
 BalancePlanner::BalancePlanner(const ClusterState& state, const ClusterSummary& summary, bool may_add_ranges)
-    : state_(state), config_(state.config.balancer), model_(state), range_count_(state.ranges.size()) {
+    : state_(state),
+      config_(state.config.balancer),
+      model_(state, LoadModel::ImpairedThreads::kSaturated),
+      range_count_(state.ranges.size()) {
   const size_t thread_count = model_.get_threads().size();
   size_t limit = summary.zone_count / kRequiredFailureDomainCount / std::max(config_.min_segments_per_range, 1U);
   if (config_.active_segments_per_range > 0) {
@@ -54,7 +57,7 @@ BalancePlanner::BalancePlanner(const ClusterState& state, const ClusterSummary& 
       std::min(capacity_range_limit_, (config_.max_ranges_per_thread * thread_count) + size_range_count);
   // With fewer ranges than threads, every owner would exceed the mean of all threads whatever its share is.
   if (const size_t owner_count = std::max({load_range_limit_, range_count_, size_t{1}}); owner_count < thread_count)
-    model_ = LoadModel(state, /*includes_impaired=*/false, owner_count);
+    model_ = LoadModel(state, LoadModel::ImpairedThreads::kSaturated, owner_count);
 }
 
 void BalancePlanner::plan_evacuations() {

@@ -60,7 +60,7 @@ ResourceUsage get_range_usage(const RangeEntry& range) {
   return {range.meter.get_load(), static_cast<double>(range.report.index_bytes()), 1};
 }
 
-LoadModel::LoadModel(const ClusterState& state, bool includes_impaired, size_t max_owner_count) : state_(&state) {
+LoadModel::LoadModel(const ClusterState& state, ImpairedThreads included, size_t max_owner_count) : state_(&state) {
   // Only the best non-empty class is used: unimpaired threads, then those of gateways whose ranges stall, then those of
   // gateways with a failed link, then those of draining gateways, then those that are overdue or cannot reach etcd.
   const std::set<uint32_t> stalling_ids = find_stalling_gateways(state);
@@ -84,8 +84,12 @@ LoadModel::LoadModel(const ClusterState& state, bool includes_impaired, size_t m
   }
   if (classes.empty()) return;
   for (const auto& [rank, ids] : classes) {
-    if (!threads_.empty() && (!includes_impaired || rank >= kOverdueClass)) break;
+    const bool is_best = threads_.empty();
+    if (!is_best && (included == ImpairedThreads::kNone || rank >= kOverdueClass)) break;
     for (const MemberId id : ids) {
+      const Member& member = state.members.at(id);
+      const bool is_saturated = member.capacity.is_saturated && can_own_ranges(state, member);
+      if (!is_best && included == ImpairedThreads::kSaturated && !is_saturated) continue;
       threads_[id] = {};
       Gateway& gateway = gateways_[id.node_id];
       ++gateway.thread_count;

@@ -30,9 +30,11 @@ class LoadModel {
     size_t max_ranges_per_thread = SIZE_MAX;
   };
 
-  // Threads that cannot reach a target or are draining are used only if there is no other, or with `includes_impaired`.
+  // Threads that cannot reach a target, stall or are draining are impaired. All are used if there is no other.
+  enum class ImpairedThreads : uint8_t { kNone, kSaturated, kAll };
+
   // If `max_owner_count` is below the thread count, the mean load is that of this many threads.
-  explicit LoadModel(const ClusterState& state, bool includes_impaired = false, size_t max_owner_count = SIZE_MAX);
+  explicit LoadModel(const ClusterState& state, ImpairedThreads included, size_t max_owner_count = SIZE_MAX);
 
   const std::map<MemberId, ResourceUsage>& get_threads() const { return threads_; }
   // Includes the ranges that still need an owner. The load is that of a thread with a full share.

@@ -77,8 +77,8 @@ std::vector<RangeEntry*> OwnerSelection::select_owners(std::vector<RangeEntry*> 
     return std::pair(range->meter.get_load(), range->report.index_bytes());
   });
   std::vector<RangeEntry*> selected;
-  for (const bool includes_impaired : {false, true}) {
-    LoadModel model(state_, includes_impaired);
+  for (const auto included : {LoadModel::ImpairedThreads::kNone, LoadModel::ImpairedThreads::kAll}) {
+    LoadModel model(state_, included);
     const LoadModel::Limits limits = compute_limits(model.get_threads().size());
     uint64_t refused_bytes = UINT64_MAX;
     for (RangeEntry* range : ranges) {

@@ -203,6 +203,17 @@ TEST_P(BalancerTest, MovesLoadAwayFromBackloggedOwnersUnlessMostAre) {
   EXPECT_LT(get_gateway_load_ratios()["gateway-1"], 0.7);
 }
 
+// Such a gateway receives no ranges, but must still be able to give some up.
+TEST_P(BalancerTest, MovesLoadAwayFromSaturatedGatewayOnWhichARangeHasStalled) {
+  set_uniform_load("");
+  runtime_.run_for(30s);
+  gateways_.at("gateway-1:0")->stall_start_time = runtime_.get_time();
+  ASSERT_TRUE(wait_until([&] { return get_status().failover_count() > 0; }, 10s));
+  const double initial_ratio = get_gateway_load_ratios()["gateway-1"];
+  workload_.queue_delays = {{"gateway-1:1", 1s}, {"gateway-1:2", 1s}};
+  EXPECT_TRUE(wait_until([&] { return get_gateway_load_ratios()["gateway-1"] < 0.7 * initial_ratio; }, 8s));
+}
+
 TEST_P(BalancerTest, RebalancesAfterGatewayLeavesAndReturns) {
   set_uniform_load("");
   runtime_.run_for(30s);
