@@ -38,6 +38,9 @@ Two of my own rules failed in the scenario that deletes a third of a full cluste
 
 A code also narrows only after its zones have been missing for a second, because running evacuations take the last ones for a moment.
 
+A full cluster could also answer 503 for good instead of 507, in 5 of 118 seeds of `CodedSpaceTest.HoldsMoreThanReplicasCould…`. A range added the gain from one narrow coded segment to the garbage of one replicated
+segment, and reported a whole segment as reclaimable. But those two form no group, and neither frees a zone alone. They are now counted apart, and 200 seeds pass.
+
 ## Measurements
 
 All are on an otherwise idle AMD EPYC with 32 cores, with the rows `main`, `coded`, `coded-double` and `coded-random`.

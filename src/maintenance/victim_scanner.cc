@@ -34,7 +34,13 @@ OutputKey choose_group_key(const VictimTable& table, const TripleCounts& triples
 }
 
 struct VictimScanner::ScanResult {
-  Garbage chunk_garbage;
+  Garbage& get_garbage(const pb::Segment& segment) {
+    if (segment.kind() == pb::SEGMENT_KIND_CHECKPOINT) return index_garbage;
+    return segment.has_coding() ? coded_garbage : chunk_garbage;
+  }
+
+  Garbage chunk_garbage;  // In replicated segments, which form no group with coded ones.
+  Garbage coded_garbage;
   Garbage index_garbage;
   Candidates candidates;
   uint64_t tail_garbage = 0;                                   // The dead records of the log segments in the root.
@@ -53,8 +59,8 @@ Task<Candidates> VictimScanner::find_candidates() {
   triples_.finish_scan();
   table_.get_quota().finish_scan();
   release_leased_segments(scan);
-  garbage_bytes_ = scan.chunk_garbage.bytes + scan.index_garbage.bytes;
-  double reclaimable_bytes = scan.chunk_garbage.get_reclaimable_bytes();
+  garbage_bytes_ = scan.chunk_garbage.bytes + scan.coded_garbage.bytes + scan.index_garbage.bytes;
+  double reclaimable_bytes = scan.chunk_garbage.get_reclaimable_bytes() + scan.coded_garbage.get_reclaimable_bytes();
   // A checkpoint that borrows a zone cancels GC's relocations of index blocks.
   if (!context_.targets.get_zones().lacks_zones(pb::ZONE_CLASS_OVERFLOW))
     reclaimable_bytes += scan.index_garbage.get_reclaimable_bytes();
@@ -69,7 +75,8 @@ Task<Candidates> VictimScanner::find_candidates() {
   const Headroom& headroom = context_.space.get_headroom();
   const bool is_exhausted =
       headroom.bytes == 0 && (scan.candidates.victims.empty() || reclaimable_bytes == 0) && scan.tail_garbage > 0;
-  const double garbage_segment_count = scan.chunk_garbage.segment_count + scan.index_garbage.segment_count;
+  const double garbage_segment_count =
+      scan.chunk_garbage.segment_count + scan.coded_garbage.segment_count + scan.index_garbage.segment_count;
   const bool is_tail_sparse = headroom.needs_collection && scan.tail_reclaimable_count > 1 + garbage_segment_count;
   const bool has_new_garbage = (is_exhausted || is_tail_sparse) && scan.tail_garbage != evicted_tail_garbage_;
   const bool is_tail_convertible = headroom.needs_collection && scan.tail_conversion_count >= kMaxTailConversionCount;
@@ -133,7 +140,7 @@ void VictimScanner::evaluate_segment(const pb::Segment& segment, ScanResult& sca
   const uint64_t zone_capacity = context_.targets.get_zones().get_min_zone_capacity();
   const uint64_t capacity_bytes =
       zone_capacity == 0 ? segment.capacity_bytes() : get_replica_capacity(zone_capacity, segment.block_size());
-  Garbage& garbage = segment.kind() == pb::SEGMENT_KIND_CHECKPOINT ? scan.index_garbage : scan.chunk_garbage;
+  Garbage& garbage = scan.get_garbage(segment);
   const RedundancyScheme scheme(segment);
   garbage.bytes += (1 - utilization) * static_cast<double>(capacity_bytes * scheme.get_replica_count());
   garbage.segment_count +=
