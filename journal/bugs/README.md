@@ -276,6 +276,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Hundreds of lifecycle rules by tag caused continual failovers](tag-rules-stall-the-owner.md)
 - [Tags used up a full cluster's reserve, and no DELETE succeeded again](tags-block-deletes.md)
 - [The key of TLS session tickets was never replaced](ticket-key-never-replaced.md)
+- [Tiny appends fill a cluster within a quota (open)](tiny-appends-evade-a-quota.md)
 - [Bodies of tiny chunks stalled a gateway](tiny-chunks-stall-gateway.md)
 - [Tombstones keep an empty cluster full (open for buckets that still exist)](tombstones-keep-cluster-full.md)
 - [A torn footer kept a stale drive that writes needed](torn-footer-keeps-a-stale-drive.md)

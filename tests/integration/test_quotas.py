@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from support.faults import crash_nodes
 from support.full_cluster import SHAPE, connect_without_retries, fill_cluster_completely
+from support.known_issues import expect_failure
 from support.operations import SMALL_SHAPE, connect_client
 from support.process import BINARY, run_failing_command
 from support.raw_http import RawClient
@@ -115,6 +116,16 @@ def test_concurrent_writers_exceed_the_quota_by_at_most_one_allowance_per_range(
         written_bytes = sum(executor.map(append_until_refused, range(8)))
     assert 10 * MIB <= written_bytes <= (10 + len(shared_cluster.get_status()["ranges"])) * MIB
     assert get_usage(shared_cluster, bucket, "a/") == (written_bytes, 8)
+
+
+@expect_failure(pytest.fail.Exception, "tiny-appends-evade-a-quota")
+def test_tiny_appends_cannot_grow_without_limit(shared_cluster, s3, bucket):
+    """1,000 appends take 2.3 MB per copy. The quota permits 2,000 bytes, and 1 MiB of metadata."""
+    set_quota(shared_cluster, bucket, "a/", 2000)
+    key = "a/" + os.urandom(511).hex()
+    with expect_refusal():
+        for offset in range(1000):
+            append_object(s3, bucket, key, offset, b"x")
 
 
 def test_empty_objects_uploads_and_tags_cannot_grow_without_limit(start_cluster):

@@ -8,11 +8,11 @@ class DriveReadmissionTest : public RebuildTest {
  protected:
   using Images = std::map<Node*, SimulatedMedia::Snapshot>;
 
-  explicit DriveReadmissionTest(size_t target_count = 3)
+  explicit DriveReadmissionTest(size_t target_count = 3, std::optional<Duration> restart_grace_period = std::nullopt)
       : RebuildTest({.target_count = target_count,
                      .failure_domain_count = target_count,
                      .geometry{128, 256 << 10},
-                     .controller{.restart_grace_period = 10min}}) {}
+                     .controller{.restart_grace_period = restart_grace_period}}) {}
 
   // The restart makes each image stale.
   Images take_images(size_t target_count) {
@@ -159,7 +159,7 @@ TEST_F(DisplacedOriginalTest, RecoveryWaitsForItIfTheThirdReplicaIsDamaged) {
 
 class OldCopiesBeforeTheLogTest : public DriveReadmissionTest {
  protected:
-  OldCopiesBeforeTheLogTest() : DriveReadmissionTest(/*target_count=*/5) {}
+  OldCopiesBeforeTheLogTest() : DriveReadmissionTest(/*target_count=*/5, /*restart_grace_period=*/10min) {}
 };
 
 // The other two targets have the checkpoint and the end of the log, so the recovery lacks only a third domain.
