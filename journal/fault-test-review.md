@@ -286,7 +286,7 @@ By an independent tester (a model) that wrote none of these changes. The verdict
 
 ## The weaker tests of the eighth review
 
-By an independent tester (a model) that wrote none of the changes above. The changes in this section are its own, and have had no second review.
+By an independent tester (a model) that wrote none of the changes above. The changes in this section are its own. The ninth review checked them.
 
 | Test | Now |
 | --- | --- |
@@ -313,3 +313,22 @@ a timeout instead of the expected reason. The test then requires that reason in 
 | 20 | About 1,400 registrations time out, the last node is up after 40 s, and the health is not `ok` in time |
 
 It is not fixed. At f6eeb5229, five of the same 12 seeds count too many failovers, and all 12 become healthy.
+
+## Ninth review: the section above, and the write queue
+
+By an independent tester (a model) that wrote none of these changes. The verdicts come from the diffs, unless a run is named.
+
+| Change | Verdict |
+| --- | --- |
+| `UndecidedDeleteTest`, `UndetectedRollbackTest` | Stricter. Both depended on the seed: of seeds 1 to 12, four fail in the set-up of the first, and five or six fail `AbsentReplicaOfALiveSegmentDoesNotPermitErasure` |
+| `UndiscoveredDamageTest`, `TornFooterTest` | As strict as originally at cluster version 1. At version 2 they still only forbid an erasure |
+| `DeadZoneTest` | New. At version 2 it is an expected failure, which the known issues list |
+| The restored verifier, scrub and erasure tests | As strict. The first three are identical to the deleted ones |
+| The six direct cases, `OverwriteDoesNotExpireEarly`, plain large PUTs, and the seed of `ControlPlaneTest` | They only add cases. The partition's new rules select the same connections |
+| The request fuzzer | Stricter. It still accepts `ErrorResponse` for an absolute URL that names a bucket |
+| `FaultsWhileTheLogHoldsTheLastZoneStopDeletes` | Slightly weaker: either reason now passes, where the error's text had selected one. It still requires the failed delete |
+| `DriveReadmissionTest` got a restart grace period of 10 minutes, which was not listed | Weaker timing for the existing cases, and restored. A run showed that only `OldCopiesBeforeTheLogTest` needs it |
+| The takeover schedule that restarts a witness, which was not listed | Half of its seeds now roll the witness back instead of cutting its power |
+| `FewZonesKnownIssueTest` became `few_zones_test.cc` | The old test demanded 80% of 48 zones, which no release promised, and the new ones are strict. But the promise is weaker: 85% now needs 256 zones instead of 150. The changelog now says so |
+| `credit_test.cc` became `send_window_test.cc` and `window_sizer_test.cc` | The same rates and limits. The case of occasional senders left with the credits |
+| `RateGrowsWithTheAgeOfALongBacklog` uses one key per measurement | As strict: the assertions are unchanged |
