@@ -39,6 +39,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [garbage-collection.md](garbage-collection.md) | Write amplification and admission at 85% fill |
 | | [gc-pacing.md](gc-pacing.md) | Whole outputs, and the rates of GC and writes |
 | | [gc-traffic.md](gc-traffic.md) | The default zone size, and reading a victim once |
+| | [leases-and-gc.md](leases-and-gc.md) | Why only a renewed read lease restricts GC |
 | | [full-cluster-deletes.md](full-cluster-deletes.md) | Deletes that need more space than the reserve has |
 | | [zone-exhaustion.md](zone-exhaustion.md) | Why faults used up the reserve, and the rule that each step returns its zones |
 | | [zone-classes.md](zone-classes.md) | Reservations in ordered classes, their model, and few large zones |
@@ -50,6 +51,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [hot-path.md](hot-path.md) | CPU per request, and the gain of each change |
 | | [library-replacements.md](library-replacements.md) | The gain of each piece of code that replaces a library |
 | | [batching.md](batching.md) | Timed rounds and loop periods below saturation, and how a thread recognizes a closed loop |
+| | [peak-rate.md](peak-rate.md) | What limits the peak, and ten attempts to raise it |
 | | [append-path.md](append-path.md) | Loop pacing, packed rounds, deadlines, and randomized trials of each change |
 | | [relayed-replication.md](relayed-replication.md) | One target relays a round to the other two |
 | | [overload.md](overload.md) | Load shedding, credits, read pacing, TLS reconnects and stalled readers |
