@@ -58,6 +58,8 @@ the controller got a quarter of a core, and each late process made 100 targets l
 
 In the second column, the stubs got about five of their twelve cores during the controller's start, and the controller excluded some for their late probes. 17 of the restarted gateways found no free port,
 and the ranges probably awaited them for the last 2 s. Each process now has its own loopback address. Three further runs, at a load of 100 to 147, got three to five cores in all, and did not complete their set-up.
+The only run of the final code that completed it, at a load of 160 to 200, assigned no range within 40 s. The controller got 0.1 to 0.3 cores, presumably because other programs used its four.
+**No run has had an idle machine.**
 
 ## The size of the code
 
