@@ -136,12 +136,18 @@ TEST_F(CodedBorrowingTest, NextOwnerReturnsTheZonesOfAnInterruptedEvacuation) {
 
 class ReplicatedFullClusterTest : public CodedSpaceTest {
  protected:
-  ReplicatedFullClusterTest() : CodedSpaceTest([](ClusterConfig& config) { config.coding_policy = {}; }) {}
+  // A split would make the segments shared, and conversions do not borrow for those.
+  ReplicatedFullClusterTest()
+      : CodedSpaceTest([](ClusterConfig& config) {
+          config.coding_policy = {};
+          config.controller.balancer.min_thread_load = 1e9;
+        }) {}
 };
 
 TEST_F(ReplicatedFullClusterTest, FirstConversionBorrowsItsZones) {
   add_objects(300);
   simulator.run_for(10s);
+  ASSERT_EQ(cluster.read_roots().size(), 1);
   limit_free_zones();
   ASSERT_TRUE(run_task(cluster.get_admin_client().set_coding_policy(kPolicy)));
   simulator.run_for(20s);

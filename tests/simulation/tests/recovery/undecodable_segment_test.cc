@@ -18,6 +18,20 @@ class UndecodableSegmentTest : public CodedSegmentTest {
     for (const uint32_t index : member_indexes) members.at(index).target->process.crash_process();
   }
 
+  // The other coded segment may have members on the same targets. Each data member has three chunks.
+  int count_lost_chunks(const std::set<Node*>& lost_targets) {
+    int count = 0;
+    for (const auto& [segment_id, segment_members] : list_coded_segments()) {
+      std::vector<uint32_t> lost_indexes;
+      for (const auto& [index, member] : segment_members) {
+        if (lost_targets.contains(member.target)) lost_indexes.push_back(index);
+      }
+      if (lost_indexes.size() <= kPolicy.parity_count) continue;
+      for (const uint32_t index : lost_indexes) count += index < kPolicy.data_count ? 3 : 0;
+    }
+    return count;
+  }
+
   int count_readable_objects() {
     int count = 0;
     for (int index = 0; index < kChunkCount; ++index) {
@@ -31,6 +45,7 @@ class UndecodableSegmentTest : public CodedSegmentTest {
 };
 
 TEST_F(UndecodableSegmentTest, ItsRemainingChunksGetNewCopiesOnceTheLossIsDeclared) {
+  const int lost_count = count_lost_chunks({members.at(0).target, members.at(4).target, members.at(5).target});
   stop_members({0, 4, 5});
   simulator.run_for(40s);
   EXPECT_EQ(probe_counts["coding.rewrite_requested"], 0);
@@ -38,7 +53,7 @@ TEST_F(UndecodableSegmentTest, ItsRemainingChunksGetNewCopiesOnceTheLossIsDeclar
     ASSERT_TRUE(run_task(cluster.get_admin_client().declare_lost(members.at(index).target->process.get_name())));
   simulator.run_for(40s);
   const int readable_count = count_readable_objects();
-  EXPECT_GE(readable_count, kChunkCount - 6);
+  EXPECT_EQ(readable_count, kChunkCount - lost_count);
   EXPECT_LT(readable_count, kChunkCount);
   stop_members({1});
   simulator.run_for(10s);
