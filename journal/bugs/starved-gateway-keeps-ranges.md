@@ -46,4 +46,4 @@ One closed loop without a fault had no failover.
 
 **Cost.** A thread that is wrongly taken for starved costs one failover, and its capacity as an owner for 30 s.
 
-**Tests.** `StarvedGatewayTest`, whose first case was the expected failure, and `StarvationTest`.
+**Tests.** `StarvedGatewayTest`, whose first case was the expected failure, and `SaturationTest`. In 0.4.0, [measured capacities](../gateway-capacity.md) have replaced this fix.

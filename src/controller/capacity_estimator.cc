@@ -151,14 +151,9 @@ void estimate_capacities(ClusterState& state, Duration elapsed) {
     const bool was_unlimited = capacity.load_share == 1;
     capacity.is_saturated |= has_shared_limit && !thread.is_changing;
     if (!capacity.is_saturated) {
-      // The share only grows gradually, because `full_load` is low whenever a closed loop waits for a slow thread.
-      const double growth =
-          std::exp2(to_seconds(elapsed) / to_seconds(std::max(capacity.doubling_time, kMinDoublingTime)));
-      const double prompt_load = capacity.delayed_duration == 0s && !thread.is_changing ? thread.load : 0;
-      capacity.load = std::max(capacity.load * growth, prompt_load);
-      const double share = std::max(capacity.load_share * growth, kUsableCapacityFraction * prompt_load / full_load);
-      capacity.load_share =
-          std::clamp(std::min(share, kUsableCapacityFraction * capacity.load / full_load), kMinLoadShare, 1.0);
+      capacity.load *= std::exp2(to_seconds(elapsed) / to_seconds(std::max(capacity.doubling_time, kMinDoublingTime)));
+      if (capacity.delayed_duration == 0s && !thread.is_changing) capacity.load = std::max(capacity.load, thread.load);
+      capacity.load_share = std::clamp(kUsableCapacityFraction * capacity.load / full_load, kMinLoadShare, 1.0);
       continue;
     }
     if (was_unlimited) capacity.limit_time = state.uptime;
@@ -167,8 +162,8 @@ void estimate_capacities(ClusterState& state, Duration elapsed) {
         std::max(has_shared_limit ? gateway.load / gateway.thread_count : thread.load, kMinLoadShare * full_load);
     const Duration delay = std::min(has_shared_limit ? gateway.delay : get_delay(*thread.member), kDrainTime);
     const double fraction = std::min(kUsableCapacityFraction, to_seconds(kDrainTime) / to_seconds(kDrainTime + delay));
-    const double share = std::min(capacity.load_share, fraction * capacity.load / full_load);
-    capacity.load_share = capacity.load > busy_load ? 1 : std::max(share, kMinLoadShare);
+    capacity.load_share =
+        capacity.load > busy_load ? 1 : std::clamp(fraction * capacity.load / full_load, kMinLoadShare, 1.0);
     if (!was_unlimited || capacity.load_share == 1) continue;
     ZS_PROBE("controller.thread_saturated");
     log_info("address={} is saturated at load={:.0f}, with queue_delay_ms={} and delay_ms={}: load_share={:.2f}",
