@@ -335,11 +335,22 @@ class UndetectedRollbackTest : public StaleDriveOwnerTest {
 
 // The drive that has rolled back lacks the trip's segment, as it would after a release.
 TEST_P(UndetectedRollbackTest, AbsentReplicaOfALiveSegmentDoesNotPermitErasure) {
-  // If two targets of the trip are absent at once, it can get a copy on the fourth, which rightly permits the erasure.
+  // GC then moves the trip while its three targets are up.
   const std::vector<Node*> holders = write_trip_after_recent_images(/*restart_duration=*/500ms);
   simulator.run_for(60s);  // The next checkpoint goes to the other three targets.
   ASSERT_THAT(locate_trip(), testing::UnorderedElementsAreArray(holders));
   expect_stale_drive_kept(holders);
+}
+
+// GC moves the trip while its first target is down. It defers that replica, or puts it on the fourth target.
+TEST_P(UndetectedRollbackTest, AbsentDeferredReplicaDoesNotPermitErasure) {
+  const std::vector<Node*> holders = write_trip_after_recent_images();
+  simulator.run_for(60s);
+  if (std::ranges::is_permutation(holders, locate_trip())) return expect_stale_drive_kept(holders);
+  crash_owner_if_selected();
+  fail_all_holders(holders);
+  simulator.run_for(90s);
+  expect_complete_trip();
 }
 
 TEST_P(UndetectedRollbackTest, AbsentReplicaInTheTailDoesNotPermitErasure) {
