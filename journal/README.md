@@ -78,6 +78,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [independent-check-of-failure-detection.md](independent-check-of-failure-detection.md) | Lossy, slow and partitioned nodes on real TCP, compared with 0.3.0 |
 | | [independent-check-of-the-data-path.md](independent-check-of-the-data-path.md) | Relays, copies, HAProxy, an upgrade and STS under faults |
 | | [independent-check-of-coding.md](independent-check-of-coding.md) | Coded data under faults on real processes, and new simulator seeds |
+| | [independent-check-of-the-queue-and-balancer.md](independent-check-of-the-queue-and-balancer.md) | Histories at 85% full with replicas, a code and an upgrade, and which waits were starvation |
 | | [independent-check-of-events-and-quotas.md](independent-check-of-events-and-quotas.md) | Events, idle trips, usage and quotas under faults, with bad receivers and bad input |
 | | [request-leads.md](request-leads.md), [storage-leads.md](storage-leads.md) | Suspected bugs, what was run, and why they hold |
 | | [independent-check.md](independent-check.md) | An audit of the promises on separate machines |

@@ -332,3 +332,18 @@ By an independent tester (a model) that wrote none of these changes. The verdict
 | `FewZonesKnownIssueTest` became `few_zones_test.cc` | The old test demanded 80% of 48 zones, which no release promised, and the new ones are strict. But the promise is weaker: 85% now needs 256 zones instead of 150. The changelog now says so |
 | `credit_test.cc` became `send_window_test.cc` and `window_sizer_test.cc` | The same rates and limits. The case of occasional senders left with the credits |
 | `RateGrowsWithTheAgeOfALongBacklog` uses one key per measurement | As strict: the assertions are unchanged |
+
+## Tenth review: two set-ups, the balancer and idle trips
+
+By an independent tester (a model) that wrote none of these changes. The first two rows ran seeds 1 to 12 before and after the change. The other verdicts come from the diffs.
+
+| Change | Verdict |
+| --- | --- |
+| `RecoveryRewritesMoreSegmentsThanAreFree` appends 250 chunks instead of 285 | As strict: it still requires a partial rewrite and the whole trip. All 12 seeds pass, instead of 10 |
+| `AbsentReplicaOfALiveSegmentDoesNotPermitErasure` waits 500 ms after a restart | The assertions are as strict, but it reaches another state. Traces show that GC now moves the trip during that wait, to three ordinary replicas. Before, it did so while a target was down, and deferred that replica. **It still depends on the seed:** with 3, 5 and 6 the trip moves to the fourth target, and the new check of the premise fails. That is 6 of 48 cases, instead of 18 |
+| `AbsentDeferredReplicaDoesNotPermitErasure`, added after this verdict | It restores the earlier set-up, so the two together are as strict. If the trip is on the fourth target, it only requires the whole trip, and nothing fails if every seed takes that branch |
+| `MovesLoadAwayFromBackloggedOwnersUnlessMostAre` | As strict. Only the form of its input changed |
+| `SlowThreadDoesNotMakeTheOthersOfItsGatewayLookStarved` | Weaker. The thread is slower (50 ms instead of 20), and its gateway keeps at least one range instead of exactly one. Its sibling is no longer reported as late, which was the test's subject, because that report is gone |
+| `StarvationTest` became `SaturationTest` | **Weaker, with a new mechanism.** Ranges leave within 6 s instead of 5, and only if the owner also needs 8 s to close one. They stay away for 30 s instead of 60, and return within 5 min instead of 10 s. The health `degraded` is no longer checked. The hot key and the overloaded cluster are stricter, because no range may move |
+| Its three deleted cases | The doubling exclusion and the late replies left with their code. `ExcludedGatewayGetsARangeThatFitsNowhereElse` has no successor: no case of `SaturationTest` has a memory limit |
+| `FullClusterDoesNotCount` has one range | It was committed in this form, and is strict for that range. It does not show the manual's "a full cluster closes nothing" for a range that has itself refused no write |

@@ -54,6 +54,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The documented deployment omitted five safeguards](deployment-omits-safeguards.md)
 - [A replaced controller stored a drain that its successor did not see](deposed-controller-admits-drain.md)
 - [A replaced controller assigned ranges, and the active one never noticed](deposed-controller-assigns-ranges.md)
+- [While a deposed owner reaches only the targets, the other gateways run out of zones (open)](deposed-owner-exhausts-zones.md)
 - [The remedy of `writes_discarded` was refused](discarded-writes-remedy-refused.md)
 - [The AWS CLI 2.36 could not download a growing trip](download-exceeds-its-checksum.md)
 - [A drain of a half-empty cluster made every write fail](drain-exceeds-capacity.md)
