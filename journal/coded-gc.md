@@ -119,7 +119,8 @@ With 9+3 and twice the data on 48 targets of 176 zones in 16 failure domains, a 
 After the split of `garbage_collector.cc` and the first table's changes, 24 simulator seeds, half of them with `--full`, had the same event counts and virtual times as before.
 
 No commit differs from the release only by coding. In a profile of the main job with replicas, the functions that exist for coding, `RedundancyScheme` included, have 36 of the
-servers' 46,774 samples, or 0.08%. That omits what the compiler has inlined.
+servers' 46,774 samples, or 0.08%. That omits what the compiler has inlined. So I also built a variant in which every test for a code is the constant false. In four alternating runs of the row `cpu`
+on an idle machine, it took 533 µs per append (525 to 585), and the real code 522 (509 to 543). No cost shows, but that noise exceeds the goal of 2%.
 
 ## Ranges
 

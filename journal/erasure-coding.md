@@ -159,3 +159,5 @@ The command stayed refused after the independent check, because these conditions
 
 [The manual](../docs/performance.md#erasure-coding) has the benchmark's rows. The peak misses its goal at the same data, with 0.91 of replication's instead of 1.
 At twice the data it is 0.749 for a goal of 0.75, and one of three runs had only 0.58.
+
+The last builds passed 7,000 new coded seeds, of which 1,500 had `--full`. An earlier build had passed 4,200 others.
