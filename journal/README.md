@@ -93,6 +93,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [key-marks.md](key-marks.md) | Which requests may be late, which wait for their close, and generations |
 | | [production-shape.md](production-shape.md) | What failed with 48 gateways and 320 targets, and on 1,000 machines |
 | | [runs-on-machines.md](runs-on-machines.md) | Faults at 85% fill on up to 420 machines, and two regressions |
+| | [production-node-count.md](production-node-count.md) | Two runs of 0.4.0 on 48 gateways and 320 targets, and what limited them |
 | | [production-geometry.md](production-geometry.md) | The rig with synthetic drives; lookups, restarts and stalls with 94,000 large zones |
 | | [stale-reads-and-replays.md](stale-reads-and-replays.md) | Stale etcd reads, and delayed copies of a first append |
 | | [figures-of-0.1.0.md](figures-of-0.1.0.md) | Throughput, peers, waits under faults, index costs and large clusters in that version |

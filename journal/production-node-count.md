@@ -42,3 +42,26 @@ Healthy gateways passed about half the bytes that they did under bare TCP, so th
 - With 9+3 the cluster held twice the data, and read all of it back after a target was destroyed. At 20,000 appends/s it answered 2.8 million attempts with 503, and writes waited up to 18 s.
 
 The run also showed three faults of the script. Bare TCP's clients started before the slowest servers listened. Its hops were only those of 0.3.0. And the generators' measurements began up to 45 s apart, so that the sum of their rates was 31,300 while the cluster served about 22,000.
+
+## The second run
+
+The build was 6a7dd992, with [one write queue](write-queue.md), [load by capacity](gateway-capacity.md) and [fewer hedges](hedges-on-busy-links.md), and with an outdated profile. [docs/scale.md](../docs/scale.md#on-separate-machines) has the figures.
+These were other machines, and slower ones: bare TCP with direct hops gave 39,700 appends/s instead of 49,300. 0.3.0 did not run on them. By the shares of that reference, the main job had 53% with 0.3.0, 61% in the first run, and 72% now.
+
+- **Failovers without a fault fell from 153 to 14, and retries from 3,500 to about 150 per second.** The rate at 85% hardly changed.
+- **Small appends rose from 0.2.0's 182,000/s to 399,000/s.** The closed loop reached 480,000/s for 10 s while it filled the trips.
+- **My second guess, that slow owners limit the rate, was at best half of it.** Random routing was as fast as owner routing, so the gateways' links were not the limit. In about 10 s at 85%, gateways had GC copy 320 GB while the log wrote 72 GB.
+  14,900 reservations of a zone failed and 12,800 succeeded, 21,500 unused standby segments were retired, and etcd took 10,600 root updates. At 70% fill the same cluster served 45,000/s without a failover.
+- A target had about 42 free zones of 768. A zone of exactly 2 MiB holds 31 chunks, and so wastes 3%. Open segments take another 1%. That leaves GC about 5% of the space as garbage, instead of 15%. The shape was kept, because it is that of the earlier runs.
+- Generators ended their warm-up up to 69 s apart, so with owner routing no period had all of them in the phase `measure`. That figure is from the 38 s in which all were in the warm-up at 85%.
+- With 9+3, the fill rose from 22,700 to 30,600 appends/s, and its longest wait fell from 26 to 8 s. The load afterwards was 14,000/s instead of 21,000, so the shorter waits then are no comparison. The count of incomplete segments also includes those of slow targets that were excluded for a moment.
+- 22 downloads were aborted with "no replica returned the record: it is absent". The generators' retries found no violation. I did not check whether those trips had just been deleted.
+
+### Open: an overload that sustains itself
+
+At 85% with file drives, the restart of all gateways left a backlog from which the cluster did not recover in the remaining three minutes, which had three more faults. It served 4,000 to 11,000 of 18,900 appends/s, and was `ok` in no sample.
+The controller's log has 413 reassignments for "no three targets have stored the log's records", 109 for "etcd has not confirmed new log segments", 910 range changes, and 76 exclusions of targets. 24,000 requests were in flight.
+0.2.0 had regained 28,000/s within 5 s of that fault, with eight failure domains and other machines.
+
+The suspected loop is not confirmed: reservations fail at the targets' floors, a range that waits for a zone counts as stalled, its reassignment abandons open segments and needs zones and etcd, and the balancer takes the same waits for saturated owners.
+No test reproduces it. The next question for these machines is whether it also happens at 70% fill, which separates the lack of zones from the reassignments.
