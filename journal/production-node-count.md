@@ -67,4 +67,4 @@ The suspected loop is not confirmed: reservations fail at the targets' floors, a
 No test reproduces it. The next question for these machines is whether it also happens at 70% fill, which separates the lack of zones from the reassignments.
 
 **It does not.** On the same machines at 70%, and with 28,000 appends/s instead of 18,900, the cluster served the whole load through all six faults, and drained the backlog of the total outage at 38,000/s.
-No range was reassigned for either of those two reasons. So the loop needs the lack of zones. The wait of 11 s after the restart of all gateways remains; that run had 15 reassignments of stalled ranges, ten of them because no replica returned a record, which I did not trace.
+No range was reassigned for either of those two reasons. So the loop needs the lack of zones. The wait of 11 s after the restart of all gateways remains, and I did not trace it.
