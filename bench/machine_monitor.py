@@ -1,19 +1,32 @@
-"""Prints this machine's cumulative CPU and network counters as a line of JSON every two seconds, for machines.py."""
+"""Prints this machine's cumulative CPU, network and node counters as lines of JSON, for machines.py."""
 
 import argparse
 import contextlib
+import http.client
 import itertools
 import json
 import os
 import random
+import re
 import socket
 import threading
 import time
+import urllib.request
+from collections import defaultdict
 from pathlib import Path
 
-SAMPLE_INTERVAL_S = 2
+SAMPLE_INTERVAL_S = 3
 KEEPALIVE_INTERVAL_S = 15
 KEEPALIVE_PORT = 7200
+# The groups of a match form the name of a counter, which is summed over all other labels.
+METRIC_PATTERNS = (
+    r'(write_stage_seconds)_total{stage="(\w+)"',
+    r's3_request_(seconds_sum|seconds_count){operation="(AppendObject|PutObject|GetObject)"',
+    r"(s3_read_bytes|s3_written_bytes|chunk_cache_hit_bytes|drive_written_bytes|drive_read_bytes)_total",
+    r"target_(free_zones)",  # The only gauge.
+    r"(write_throttle_seconds|read_throttle_seconds|drive_flush_seconds)_(?:total|sum)",
+    r'events_total{event="(log|root|reader|relay|allocator|target_monitor|write_queue)\.(\w+)"',
+)
 
 
 def send_keepalives(hosts: list[str]) -> None:
@@ -27,21 +40,34 @@ def send_keepalives(hosts: list[str]) -> None:
             time.sleep(KEEPALIVE_INTERVAL_S / len(addresses))
 
 
-def read_process_ticks(pid_file: Path) -> int:
+def read_process_ticks(pid_file: Path) -> list[int]:
+    """Returns the user and the system time."""
     try:
-        columns = Path(f"/proc/{int(pid_file.read_text())}/stat").read_text().split()
+        return list(map(int, Path(f"/proc/{int(pid_file.read_text())}/stat").read_text().split()[13:15]))
     except (OSError, ValueError):
-        return 0
-    user, system = map(int, columns[13:15])
-    return user + system
+        return [0, 0]
+
+
+def fetch_metrics(url: str) -> dict[str, float]:
+    with urllib.request.urlopen(url, timeout=SAMPLE_INTERVAL_S) as response:
+        text = response.read().decode()
+    counters: dict[str, float] = defaultdict(float)
+    for pattern in METRIC_PATTERNS:
+        for *words, value in re.findall(rf"^zonestore_{pattern}.* (\S+)$", text, re.MULTILINE):
+            counters[".".join(words)] += float(value) / (10**6 if words[0].endswith("bytes") else 1)
+    return {name.replace("bytes", "mb"): round(value, 1) for name, value in counters.items()}
 
 
 def read_counters(pid_files: list[Path]) -> dict[str, float]:
-    user, nice, system, _, _, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
+    user, nice, system, idle, iowait, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
+    process_ticks = list(map(read_process_ticks, pid_files))
     ticks = {
         "busy_s": user + nice + system + irq + softirq,
+        "idle_s": idle,
+        "iowait_s": iowait,
         "steal_s": steal,
-        "process_s": sum(map(read_process_ticks, pid_files)),
+        "process_user_s": sum(row[0] for row in process_ticks),
+        "process_system_s": sum(row[1] for row in process_ticks),
     }
     names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
     tcp = dict(zip(names, values, strict=True))
@@ -59,12 +85,17 @@ def main() -> None:
     parser.add_argument("--role", required=True)
     parser.add_argument("--pid-files", nargs="*", type=Path, default=[], help="the processes to measure")
     parser.add_argument("--keepalive-hosts", nargs="*", default=[], help="each gets a datagram every 15 s")
+    parser.add_argument("--metrics-url", help="of the node on this machine")
     arguments = parser.parse_args()
     if arguments.keepalive_hosts:
         threading.Thread(target=send_keepalives, args=[arguments.keepalive_hosts], daemon=True).start()
+    metrics: dict[str, float] = {}
     while True:
+        if arguments.metrics_url:
+            with contextlib.suppress(OSError, http.client.HTTPException):  # A fault has stopped the node.
+                metrics = fetch_metrics(arguments.metrics_url)
         sample = {"unix_s": round(time.time(), 2), "role": arguments.role} | read_counters(arguments.pid_files)
-        print(json.dumps(sample), flush=True)
+        print(json.dumps(sample | metrics), flush=True)
         time.sleep(SAMPLE_INTERVAL_S)
 
 

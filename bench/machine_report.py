@@ -4,7 +4,7 @@
 import argparse
 import itertools
 import json
-import statistics
+import math
 import subprocess
 import sys
 from collections import Counter, defaultdict
@@ -12,6 +12,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
+from machine_usage import print_usage
 from support.cluster import JsonObject
 from support.process import GENERATOR
 
@@ -33,7 +34,10 @@ class Run:
         self.report_paths = sorted(directory.glob(f"*/{name}.json"))
         self.reports = list(itertools.chain(*load_records(directory, f"{name}.json")))
         self.checks = list(itertools.chain(*load_records(directory, f"{name}.check")))
-        self.usages = load_records(directory, "usage.log")
+        self.usages = {
+            path.parent.name: list(map(json.loads, path.read_text().splitlines()))
+            for path in directory.glob("*/usage.log")
+        }
         self.intervals = [
             interval | {"unix_s": phase["start_unix_s"] + (index + 0.5) * report["timeline_interval_s"]}
             for report in self.reports
@@ -57,7 +61,7 @@ class Run:
         totals: Counter[str] = Counter()
         for interval in intervals:
             totals.update(interval)
-        duration_s = end_unix_s - start_unix_s
+        duration_s = max(end_unix_s - start_unix_s, 1)
         return (
             f"at={start_unix_s - self.start_unix_s:.0f}+{duration_s:.0f}s rate={totals['count'] / duration_s:.0f} "
             f"read_mb_s={totals['read_bytes'] / duration_s / 1e6:.0f} "
@@ -68,25 +72,6 @@ class Run:
             f"health={dict(Counter(status['health'] for status in statuses))} "
             f"problems={dict(Counter(problem for status in statuses for problem in status['problems']))}"
         )
-
-    def print_usage(self, start_unix_s: float, end_unix_s: float, operation_rate: float) -> None:
-        rates: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
-        for usage in self.usages:
-            samples = select_window(usage, start_unix_s, end_unix_s)
-            if len(samples) < 2:
-                continue
-            first, last = samples[0], samples[-1]
-            for name in sorted(first.keys() - {"role", "unix_s"}):
-                # A restart resets the counters of a process.
-                increase = sum(max(later[name] - earlier[name], 0) for earlier, later in itertools.pairwise(samples))
-                rates[last["role"]][name].append(increase / (last["unix_s"] - first["unix_s"]))
-        for role, counters in sorted(rates.items()):
-            figures = " ".join(
-                f"{name}={round(statistics.mean(row), 2):.5g}/{round(max(row), 2):.5g}"
-                for name, row in counters.items()
-            )
-            cpu_us = 1e6 * sum(counters["process_s"]) / operation_rate
-            print(f"    {role}: cpu_us_per_operation={cpu_us:.0f}; mean/max per second: {figures}")
 
     def print_phases(self) -> None:
         command = [GENERATOR, "bench", "merge", "--json", *self.report_paths]
@@ -102,10 +87,18 @@ class Run:
             print(f"    {figures} start_skew_s={max(starts) - min(starts):.1f} latency_ms={phase['latency_ms']}")
             if phase["retry_causes"] or phase["messages"]:
                 print(f"    retry_causes={phase['retry_causes']} messages={phase['messages'][:3]}")
-            if phase["name"] in ("warmup", "measure") and phase["rate"] > 0 and max(starts) < min(ends):
-                # The sum of the generators' rates is too high if some ran while others did not.
-                print(f"    while all generators ran: {self.format_window(max(starts), min(ends))}")
-                self.print_usage(max(starts), min(ends), phase["rate"])
+            start_unix_s = min(starts)
+            median_end, most_end = (sorted(ends)[math.ceil(share * len(ends)) - 1] for share in (0.5, 0.9))
+            print(
+                f"    generators ended after: 50% {median_end - start_unix_s:.1f} s, "
+                f"90% {most_end - start_unix_s:.1f} s, all {max(ends) - start_unix_s:.1f} s"
+            )
+            # Some generators start `measure` while the others are still warming up.
+            window = (max(starts), min(ends)) if phase["name"] == "measure" else (start_unix_s, most_end)
+            print(f"    {'while all' if phase['name'] == 'measure' else 'until 90% of the'} generators ran: ", end="")
+            print(self.format_window(*window))
+            hosts_by_end = [path.parent.name for _, path in sorted(zip(ends, self.report_paths, strict=True))]
+            print_usage(self.usages, *window, hosts_by_end)
 
     def print_faults(self) -> None:
         times: dict[str, list[float]] = defaultdict(list)

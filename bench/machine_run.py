@@ -7,6 +7,7 @@ collect the output directories for machine_report.py. `rehearse` does all of tha
 
 import argparse
 import contextlib
+import functools
 import json
 import os
 import secrets
@@ -15,7 +16,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -60,11 +61,18 @@ class MachineRun:
             start_at = self.barrier.wait_for_all().start_unix_s + ROOFLINE_START_DELAY_S
             machines.run_roofline(self.layout, argparse.Namespace(start_at=start_at, seconds=self.options.roofline))
             return
+        # A killed target must keep its data.
+        backend = "file" if name == "faults" else self.options.backend
+        settings = [*self.options.settings, f'target.backend="{backend}"']
+        Path(self.layout.config_path).write_text(
+            machines.format_config(self.layout, argparse.Namespace(settings=settings))
+        )
         with self.run_new_cluster():
             if name == "open-trips":
-                self.run_open_trips()
+                self.measure_load(self.run_open_trips)
             elif name == "reads":
-                self.measure_reads()
+                for routing in ("keep-alive", "random"):
+                    self.measure_load(functools.partial(self.run_reads, routing))
             elif name == "faults":
                 self.run_faults(name, self.options.faults, capacity_factor=1)
             elif name == "coded":
@@ -97,22 +105,40 @@ class MachineRun:
             options = [*self.options.load_options.split(), *options]
             machines.run_main_job(self.layout, argparse.Namespace(name=name, options=options), capacity_factor)
 
+    @contextlib.contextmanager
+    def keep_load_running(self, run_load: Callable[[list[str]], None]) -> Iterator[float]:
+        """Yields the time from which all generators are in the phase `measure`. They stay in it until the exit."""
+        log_path = Path(self.layout.output_directory, "client.log")
+        log_size = log_path.stat().st_size if log_path.exists() else 0
+        load = ThreadPoolExecutor(1).submit(run_load, [f"--duration={MAX_LOAD_DURATION_S}"])
+        while not load.done() and not (log_path.exists() and b"measure " in log_path.read_bytes()[log_size:]):
+            time.sleep(1)
+        yield self.barrier.wait_for_all().start_unix_s
+        machines.signal_daemon(self.layout, "client", signal.SIGINT)
+        load.result()
+
+    def measure_load(self, run_load: Callable[[list[str]], None]) -> None:
+        with self.keep_load_running(run_load) as start_unix_s:
+            machines.sleep_until(start_unix_s + self.options.duration)
+
     def measure_peak(self, routing: str) -> None:
-        options = [f"--routing={routing}", f"--warmup={self.options.warmup}", f"--duration={self.options.duration}"]
-        self.run_main_job(routing, options)
+        options = [f"--routing={routing}", f"--warmup={self.options.warmup}"]
+        self.measure_load(lambda duration: self.run_main_job(routing, options + duration))
         rate = 0
         if self.is_client:
             report = json.loads(Path(self.layout.output_directory, f"{routing}.json").read_text())
-            rate = next(phase["rate"] for phase in report["phases"] if phase["name"] == "measure")
+            timeline = next(phase["timeline"] for phase in report["phases"] if phase["name"] == "measure")
+            intervals = timeline[-round(self.options.duration / report["timeline_interval_s"]) - 1 : -1]
+            rate = sum(interval["count"] for interval in intervals) / self.options.duration
         total_rate = self.barrier.wait_for_all(rate).total
         if routing == "owner":
             self.peak_rate = self.peak_rate or total_rate
 
-    def run_open_trips(self) -> None:
+    def run_open_trips(self, duration: list[str]) -> None:
         if not self.is_client:
             return
         rate = self.options.trip_rate * len(self.layout.gateway_hosts)
-        options = ["--threads=1", "--connections=512", f"--duration={self.options.duration}", f"--rate={rate}"]
+        options = ["--threads=1", "--connections=512", f"--rate={rate}", *duration]
         machines.run_open_trips(
             self.layout,
             argparse.Namespace(
@@ -120,27 +146,20 @@ class MachineRun:
             ),
         )
 
-    def measure_reads(self) -> None:
+    def run_reads(self, routing: str, duration: list[str]) -> None:
         if self.is_client:
-            options = ["trip-read", *self.options.read_options.split(), f"--duration={self.options.duration}"]
-            machines.run_load(self.layout, "reads", [*options, "--attempt-timeout=5", "--routing=owner"])
+            options = ["trip-read", "--attempt-timeout=5", f"--routing={routing}", *self.options.read_options.split()]
+            machines.run_load(self.layout, f"reads-{routing}", options + duration)
 
     def run_faults(self, name: str, fault_names: list[str], capacity_factor: int) -> None:
-        log_path = Path(self.layout.output_directory, "client.log")
-        log_size = log_path.stat().st_size if log_path.exists() else 0
-        options = ["--routing=owner", "--warmup=0", "--max-connections=512", f"--duration={MAX_LOAD_DURATION_S}"]
+        options = ["--routing=owner", "--warmup=0", "--max-connections=512"]
         options.append(f"--rate={FAULT_LOAD_SHARE * self.peak_rate:.0f}")
-        pool = ThreadPoolExecutor(1)
-        load = pool.submit(self.run_main_job, name, options, capacity_factor)
-        while not load.done() and not (log_path.exists() and b"measure " in log_path.read_bytes()[log_size:]):
-            time.sleep(1)
-        for seed, fault_name in enumerate(fault_names):
-            start_unix_s = self.barrier.wait_for_all().start_unix_s + self.options.pause
-            machines.inject_fault(self.layout, fault_name, seed, start_unix_s)
-        # The last fault destroys targets, whose repair starts after the restart grace period.
-        machines.sleep_until(self.barrier.wait_for_all().start_unix_s + self.options.repair)
-        machines.signal_daemon(self.layout, "client", signal.SIGINT)
-        load.result()
+        with self.keep_load_running(lambda duration: self.run_main_job(name, options + duration, capacity_factor)):
+            for seed, fault_name in enumerate(fault_names):
+                start_unix_s = self.barrier.wait_for_all().start_unix_s + self.options.pause
+                machines.inject_fault(self.layout, fault_name, seed, start_unix_s)
+            # The last fault destroys targets, whose repair starts after the restart grace period.
+            machines.sleep_until(self.barrier.wait_for_all().start_unix_s + self.options.repair)
 
 
 def run_machine(options: argparse.Namespace) -> None:
@@ -196,8 +215,9 @@ def main() -> None:
     machines.add_layout_arguments(run)
     run.add_argument("--parts", nargs="+", choices=PARTS, default=PARTS, help="each has a new cluster")
     run.add_argument("--load-options", default="--threads=2 --connections=128", help="of each main job's generator")
-    run.add_argument("--read-options", default="--threads=2 --connections=32 --trips=16 --trip-size=64MiB")
+    run.add_argument("--read-options", default="--threads=2 --connections=16 --trips=3200 --trip-size=32MiB")
     run.add_argument("--faults", nargs="+", choices=machines.FAULTS, default=FAULT_NAMES, help="of the part faults")
+    run.add_argument("--backend", choices=("memory", "file"), default="memory", help="of all parts but faults")
     run.add_argument("--peak-rate", type=float, default=0, help="in place of the result of the part owner")
     run.add_argument("--duration", type=int, default=60, help="seconds per measurement")
     run.add_argument("--warmup", type=float, default=1, help="turnovers of the live bytes before a measurement")

@@ -192,6 +192,8 @@ def signal_daemon(layout: Layout, name: str, signal_number: int) -> None:
 def wait_for_daemon(layout: Layout, name: str) -> None:
     with layout.get_state_path(f"{name}.pid").open("a") as pid_file:
         fcntl.flock(pid_file, fcntl.LOCK_SH)
+        # A child that another thread has just forked would keep the lock until its exec, and prevent the next start.
+        fcntl.flock(pid_file, fcntl.LOCK_UN)
 
 
 def kill_daemon(layout: Layout, name: str) -> None:
@@ -204,6 +206,8 @@ def start_monitor(layout: Layout) -> None:
     roles = [role for role in (*PORTS, "etcd", "client") if layout.host in getattr(layout, f"{role}_hosts")]
     command.append(f"--role={'+'.join(roles) or 'other'}")
     command += ["--pid-files", *(str(layout.get_state_path(f"{role}.pid")) for role in roles)]
+    if node_roles := layout.list_local_roles():
+        command.append(f"--metrics-url={format_urls([layout.host], PORTS[node_roles[0]][1], '/metrics')}")
     command += ["--keepalive-hosts", *(layout.list_peer_hosts() if layout.keepalive else [])]
     start_daemon(layout, "usage", command)
 

@@ -2,7 +2,10 @@
 """Copies a ZoneStore bucket to any S3 store, or restores it, with metadata, tags, legal holds and the closed state.
 
 The backup of an object has the same key. It consists of one line of JSON with the object's state, and then its bytes.
-A backup is replaced only by a complete one, and is never deleted. A restore never changes an existing object.
+Without this program, `tail -n +2` yields those bytes. A changed object is copied whole again. A backup is replaced only
+by a complete one, and is never deleted.
+A restore never changes an existing object, and verifies each backup's SHA-256 before it writes any of it. It writes an
+object of over 5 GiB by appends. A restored object has a new Last-Modified, from which its lifecycle age counts.
 ZoneStore's endpoint and credentials come from the AWS_* environment variables. Each thread keeps one object in $TMPDIR.
 """
 

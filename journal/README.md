@@ -18,8 +18,10 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [failure-detection.md](failure-detection.md) | Fast failover without false suspicions, with 1,000 nodes on one controller |
 | | [link-failure-detector.md](link-failure-detector.md) | One detector for partitions, packet loss and MTU black holes, and takeovers by better connected controllers |
 | | [slow-etcd-members.md](slow-etcd-members.md) | Calls to a slow etcd, and replacing its leader |
+| | [overload-after-a-restart.md](overload-after-a-restart.md) | A range moves only if another owner could do better |
 | | [gateway-capacity.md](gateway-capacity.md) | Slow gateways get less load |
 | | [hedges-on-busy-links.md](hedges-on-busy-links.md) | Hedges and relays when links are the limit |
+| | [load-aware-choices.md](load-aware-choices.md) | Choosing targets by their observed load |
 | | [range-balancing.md](range-balancing.md) | Balancing load with few ranges |
 | | [large-failover.md](large-failover.md) | Failover time against index size |
 | | [etcd-rebuild.md](etcd-rebuild.md) | Reconstructing etcd from the zones |
@@ -45,6 +47,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [zone-classes.md](zone-classes.md) | Reservations in ordered classes, their model, and few large zones |
 | | [space-rules.md](space-rules.md) | Which rules reservations made unnecessary, and the module boundaries |
 | | [standby-supply.md](standby-supply.md) | Root updates and zone calls per append |
+| | [zone-supply.md](zone-supply.md) | Where the free space goes on 320 small targets, refused standbys, and GC behind long round trips |
 | | [small-targets.md](small-targets.md) | Write amplification with many targets of 128 zones |
 | Requests | [io-layer.md](io-layer.md) | The event loop, sockets and TLS |
 | | [baseline.md](baseline.md) | The first figures, and the gain since the tag `baseline` |
@@ -80,6 +83,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [independent-check-of-coding.md](independent-check-of-coding.md) | Coded data under faults on real processes, and new simulator seeds |
 | | [independent-check-of-the-queue-and-balancer.md](independent-check-of-the-queue-and-balancer.md) | Histories at 85% full with replicas, a code and an upgrade, and which waits were starvation |
 | | [independent-check-of-events-and-quotas.md](independent-check-of-events-and-quotas.md) | Events, idle trips, usage and quotas under faults, with bad receivers and bad input |
+| | [last-independent-check-of-0.4.0.md](last-independent-check-of-0.4.0.md) | Histories of the final code at 85% full, a drive that stayed stale, and verdicts on changed fault tests |
 | | [request-leads.md](request-leads.md), [storage-leads.md](storage-leads.md) | Suspected bugs, what was run, and why they hold |
 | | [independent-check.md](independent-check.md) | An audit of the promises on separate machines |
 | | [deferred-replicas.md](deferred-replicas.md) | GC without a down or slow target, and fair admission |
@@ -94,9 +98,13 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [production-shape.md](production-shape.md) | What failed with 48 gateways and 320 targets, and on 1,000 machines |
 | | [runs-on-machines.md](runs-on-machines.md) | Faults at 85% fill on up to 420 machines, and two regressions |
 | | [production-node-count.md](production-node-count.md) | Two runs of 0.4.0 on 48 gateways and 320 targets, and what limited them |
+| | [thousand-machines.md](thousand-machines.md) | Reads of 38 GB/s on 500 machines, and a main job that decayed because of a few slow targets |
+| | [where-the-time-goes.md](where-the-time-goes.md) | The main job against its limit: phases, tails, CPU time and waits |
 | | [production-geometry.md](production-geometry.md) | The rig with synthetic drives; lookups, restarts and stalls with 94,000 large zones |
 | | [stale-reads-and-replays.md](stale-reads-and-replays.md) | Stale etcd reads, and delayed copies of a first append |
 | | [figures-of-0.1.0.md](figures-of-0.1.0.md) | Throughput, peers, waits under faults, index costs and large clusters in that version |
+| | [figures-of-0.2.0.md](figures-of-0.2.0.md) | Throughput, cost and waits under faults in that version |
+| | [figures-of-0.4.0.md](figures-of-0.4.0.md) | Single runs against 0.3.0, and measurements that failed |
 | | [cost-of-0.3.0.md](cost-of-0.3.0.md) | What the fixes of that version cost the main job |
 | Tools | [load-generator.md](load-generator.md) | Verified load, history checking, a phase's duration and backlogs |
 | | [benchmark-rows.md](benchmark-rows.md) | Rows for links, defaults, large bodies and backlogs, and their figures for 0.3.0 |
@@ -106,3 +114,5 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [safe-defaults.md](safe-defaults.md) | Revocations, changing the cluster secret, HAProxy and host resources |
 | | [operations.md](operations.md) | Build time, the status page, etcd restarts and operator errors |
 | | [operator-errors.md](operator-errors.md) | Misspelled failure domains, unmounted disks and changed hostnames |
+| | [operator-trial-0.4.0.md](operator-trial-0.4.0.md) | Installing, coding, replacing drives and upgrading from the manual alone; what was moved out of the guides |
+| | [changes-in-0.2.0-and-0.3.0.md](changes-in-0.2.0-and-0.3.0.md) | The smaller changes of behavior in those releases |

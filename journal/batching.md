@@ -108,6 +108,7 @@ At 10,000/s on an idle machine, three or four alternating phases gave 1.7 instea
 
 **Reads are still slower than in 0.3.0.** In three alternating runs at that rate, HEAD's median was 1.5 ms against 0.8, and a trip's 4.9 against 4.3. A likely cause, which was not measured: the iteration that a read starts also serves the
 writes that have collected, and its barrier shares their round.
+[barrier-only-rounds.patch](barrier-only-rounds.patch) gives a read an empty round instead. It was built but not measured, for lack of an idle machine, and so was not kept. `is_read_request` still takes any short TLS record for a read; a wrong guess costs one wake-up, or one period for a request head of over 2 KiB.
 
 Near saturation a round now follows every second period: see [peak-rate.md](peak-rate.md). Without `LoopPacer` the p99 there was 63 to 97 ms instead of 25 to 79, so all three pacers remain.
 

@@ -59,3 +59,9 @@ correctness. How fast the gain decays was not measured.
 Objects hold both bitcode and machine code, so tests link with mold in seconds, and only `zonestore` is optimized at link time.
 That link took 26 s on a busy host, and 74 s before the CLI, the generator, the controller and the rebuild were excluded. A sample
 of 16 files compiled 7% more slowly.
+
+## The training workloads of 0.4.0
+
+The main job ran last, on a cluster whose status still counted the deleted objects of the other workloads. The generator subtracted those from its fill, so GC was trained with less work than it has at 85%.
+It now has a new cluster, and also a phase at a fixed rate, in which gateways batch. A third cluster adds TLS, a credential per vehicle and the code 4+2, and concurrent PUTs of 64 MiB add the path of large bodies.
+These additions were not timed by themselves.

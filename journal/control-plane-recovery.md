@@ -38,7 +38,7 @@ The controller now has at most 24 broadcast calls outstanding when it starts ano
 | A gateway copied 1,600 protobuf messages for each change of a target: 12% of its samples | They are shared |
 | A target parsed each update twice | It compares its entry before and after |
 
-One rule replaces the two timeouts after an outage of the gateways: the others are awaited for 200 ms per range that a returned thread would otherwise take, and at most 5 s.
+One rule replaces the two timeouts after an outage of the gateways: the others are awaited for 200 ms per range that a returned thread would otherwise take, and at most 5 s. [That was too short](overload-after-a-restart.md#changes).
 A range now reports `awaits_index`. The controller had compared the text of its stall reason, so during an upgrade it no longer excuses that stall of a 0.3.0 gateway.
 
 ## The rig
@@ -59,7 +59,16 @@ the controller got a quarter of a core, and each late process made 100 targets l
 In the second column, the stubs got about five of their twelve cores during the controller's start, and the controller excluded some for their late probes. 17 of the restarted gateways found no free port,
 and the ranges probably awaited them for the last 2 s. Each process now has its own loopback address. Three further runs, at a load of 100 to 147, got three to five cores in all, and did not complete their set-up.
 The only run of the final code that completed it, at a load of 160 to 200, assigned no range within 40 s. The controller got 0.1 to 0.3 cores, presumably because other programs used its four.
-**No run has had an idle machine.**
+
+On an idle machine, one later run took 2.6 s for the paused gateway, 7.9 s for the rack, 9.5 s for all gateways and **13.8 s** for a new controller.
+
+### A new controller
+
+With the same node counts in virtual time, and one thread per gateway, a new controller has heard every node after 2.5 s and is `ok` after 4.5 s. So timers alone do not explain the 13.8 s.
+But nodes that it had not heard yet counted as overdue, so every term began with 10 s of congestion. That halved the heartbeat rate, and any one late node then made the health `degraded`.
+A start of 3.8 s and those 10 s would give the rig's figure. That is an inference: the idle run has no trace, and a run of half the size on a busy machine took 7.7 s, of which 3.7 s waited for reports.
+
+The congestion of a start now ends with the first heartbeats. With 368 nodes, 4 s into a term, the controller got 298 calls/s before, and `ScaleTest` now requires 540. **The rig has not run with this change.**
 
 ## The size of the code
 

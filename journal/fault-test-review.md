@@ -347,3 +347,50 @@ By an independent tester (a model) that wrote none of these changes. The first t
 | `StarvationTest` became `SaturationTest` | **Weaker, with a new mechanism.** Ranges leave within 6 s instead of 5, and only if the owner also needs 8 s to close one. They stay away for 30 s instead of 60, and return within 5 min instead of 10 s. The health `degraded` is no longer checked. The hot key and the overloaded cluster are stricter, because no range may move |
 | Its three deleted cases | The doubling exclusion and the late replies left with their code. `ExcludedGatewayGetsARangeThatFitsNowhereElse` has no successor: no case of `SaturationTest` has a memory limit |
 | `FullClusterDoesNotCount` has one range | It was committed in this form, and is strict for that range. It does not show the manual's "a full cluster closes nothing" for a range that has itself refused no write |
+
+## The weaker tests of the tenth review
+
+By an independent tester (a model) that wrote none of the tests or their subjects. The changes in this section are its own.
+
+| Test | Now |
+| --- | --- |
+| `SaturationTest` | It has the limits of `StarvationTest` again. The ranges leave within 5 s (3.3 s), also if the owner can close them, and stay away for 60 s. **The product fails two, which are expected failures:** the health is `ok` while the gateway is still slow, and the first range returns 40 s after the recovery instead of within 10 s. The bound for that is 60 s instead of 5 min |
+| `ExcludedGatewayGetsARangeThatFitsNowhereElse` | Restored as `SlowGatewayGetsARangeThatFitsNowhereElse`. It passed at once |
+| `SlowThreadDoesNotMakeTheOthersOfItsGatewayLookStarved` | The thread's delay is 20 ms again. A queue delay of 500 ms replaces the deleted report of replies that took 500 ms; with 100 ms the range stays. The slow thread's range may now move to its sibling, so "exactly one range" no longer holds. Instead, no other range may change its epoch, and exactly one thread is reported as starved |
+| `FaultsWhileTheLogHoldsTheLastZoneStopDeletes` | The client's error selects the reason again. A timeout counts as a stalled log. Seeds 1 to 32 pass |
+| `UndecodableSegmentTest`, changed in db2813be2 | **Stricter,** and unchanged. The test computes the exact loss from the placement. It permits more than six lost chunks only if the second segment has lost three members too |
+| `FirstConversionBorrowsItsZones`, changed in db2813be2 | **Weaker:** it forbade the split that had made the product fail. `SplitFullClusterTest` has that case again, as an expected failure. With two ranges and five free zones per target, 2 of 12 seeds failed. With three ranges and four zones all 36 do, and none of 12 without a split |
+| `test_nearly_full_etcd_keeps_its_recent_history` | Unchanged. It failed once under load, and the message was not kept. It passed 12 times at a load average of 56, and 12 times with six clusters on one shared core at the lowest priority. By the code, a failure needs a stall of 6 s, or no write to etcd for 4 s |
+
+With seed 25 of 36, `FirstConversionBorrowsItsZones` fails without a split. Its victims are on three targets, the smallest code needs four, and no other target is above its floor. That is not fixed.
+
+### SlowGatewayTest
+
+It was tuned in c4b742c2 after it had failed: the links became twice as fast, and the limit fell from 6 to 5 times the slow gateway's rate. Equal shares give 3, and the best is 9.
+The original passes with the default seed, but not with all. These are its ratios for seeds 1 to 16, sorted:
+
+| Commit | Ratios | Below 6 |
+| --- | --- | --- |
+| 9e1ae6be | 1.9 2.7 2.9 3.4 4.3 4.6 5.0 5.9 6.2 6.8 6.9 7.1 7.1 7.1 7.6 7.9 | 8 |
+| 39d741e0 | 0.2 0.9 1.7 2.2 3.9 4.2 4.5 5.7 6.3 6.4 6.6 6.8 6.9 7.6 8.0 8.1 | 8 |
+| c720dc3e | 2.3 3.6 5.5 5.6 5.8 5.8 6.2 6.2 6.4 6.4 6.7 6.8 7.1 7.4 7.4 7.9 | 6 |
+
+In the run with 0.2, the balancer moved a range to the slow gateway 12 ms after it had lost all its ranges, and twice more later. All clients waited for that gateway, so the others' ranges had little load, and seemed to fit.
+Its appends then timed out and were sent again, on the same link. The last row includes 336e128a, which avoids an owner that could not close a range.
+
+The original is back as `DoesNotLimitTheOthersOnSlowerLinks`, an expected failure that tries seeds until one fails. The tuned test remains as a bound, and passes 11 of seeds 1 to 12.
+
+### Two set-ups that missed their premise
+
+`UndecidedDeleteTest` failed in its set-up for 6 of seeds 1 to 16, and `AbsentReplicaOfALiveSegmentDoesNotPermitErasure` for 2. GC moves the trip about 100 ms after its target's crash or restart.
+If the controller had not yet published that, GC substituted another target, instead of deferring the replica or using the same three.
+
+The other targets are now down for the first 3 s, and each set-up asserts the step that it needs. `AbsentDeferredReplicaDoesNotPermitErasure` has thereby lost its weaker branch. All cases pass seeds 1 to 40.
+With the call of `confirm_assumptions` removed from the product, `UndecidedDeleteTest` and `UndecidedRepairTest` fail for each of seeds 1 to 8.
+
+### Changes by others
+
+| Change | Verdict |
+| --- | --- |
+| `DeadZoneTest` in 0834e9e4 | Stricter, by the diff. Its expected failure is gone, and it repeats its check after a restart |
+| The simulator's late requests in 9393ee34 | Another tester (a model) found them **weaker,** but only at cluster version 1 and within a documented exception. The exemption is wider than its reason: a new owner of any range counts, not only of the key's |

@@ -15,7 +15,7 @@ At any time about a tenth of the gateways had half of their CPU stolen, mostly f
 
 | Part | Rule |
 | --- | --- |
-| Delay | The wait of the next write in the owner's queue, plus twice the heartbeat delay. A wait for free zones does not count, because it would follow the range |
+| Delay | The wait of the next write in the owner's queue, plus twice the heartbeat delay. A wait for free zones or [for targets](overload-after-a-restart.md) does not count, because it would follow the range |
 | Saturation | For 1 s, the delay exceeds three times the median plus 50 ms. A change or a stall of the thread's ranges suspends the measurement |
 | Capacity | The load that a saturated thread serves. If delayed threads have two thirds of its gateway's load, all its threads get their mean, since they share a link |
 | Share | While it is saturated, enough below its capacity to end the backlog in a second, but at least half. Afterwards 85% of it. A busy thread above the mean keeps a full share, and is only unbalanced |
@@ -71,6 +71,5 @@ Only the choice of the relay now follows latency. Avoiding slow targets was not 
 ## Limits
 
 - If most threads are slow, so is the median, and none is saturated. A new controller measures again.
-- A range on slow targets makes its owner look slow. The split that follows does give it other targets, but the thread's share stays low for a minute or two.
 - A gateway of 0.3.0 reports no queue delay, so only its heartbeats count. The same holds for requests without a payload.
 - An indivisible load of over 1,000 stays on a slow gateway, as before. So does one that the gateway still serves at nearly the others' rate.

@@ -73,3 +73,28 @@ whose duration paces the writes. Neither was measured apart there. The next step
 That step was taken later, with the disk's counters, in phases of 3 s on an otherwise idle machine. The disk was 95 to 100% busy in every phase, and its speed varied with the host: between 0.6 and 2.8 GB/s of reads and writes.
 The rate followed it, from 200 to 3,000 appends/s, so neither zones of 2,064 KiB (WA 2.3 against 1.9 in the warm-up), separate copies, GC at three times its rate, four evacuations per range nor the removal of the throttle showed a gain.
 An append costs about 6 writes of 65 KB and 3 reads of 80 KB. Gateway threads were under 40% busy, so more threads or ranges cannot help. What remains is fewer requests: by the code, a zone takes five small writes besides its data.
+
+## The disk's limit for this mix
+
+On a Xeon machine, `default-cluster` reached 1,700 to 2,000 appends/s, and its appends waited about 100 ms in the throttle while the disk was 82 to 87% busy. The guess was that the latency of an evacuation limited it.
+Variants alternated on one cluster, in three phases of 3 s each. Other jobs used the processors.
+
+| Evacuations per range; GC's and the throttle's rates; band | Always relayed | Appends/s | WA | Disk writes, MB/s |
+| --- | --- | --- | --- | --- |
+| **2; 1x; 0.8%** | No | 1,993; 1,727; 1,835 | 2.0 to 2.2 | 790 to 870 |
+| The same | Yes | 1,924; 1,851; 1,866 | 2.1 | 840 to 880 |
+| 2; 1x; 1.6% | Yes | 1,929; 2,064; 1,754 | 2.0 to 2.3 | 840 to 1,020 |
+| 4; 2x; 0.8% | Yes | 1,963; 1,696; 1,885 | 2.3 to 2.8 | 940 to 1,040 |
+| 4; 2x; 1.6% | Yes | 2,465; 1,950; 1,775 | 2.2 to 2.6 | 990 to 1,120 |
+| 6; 4x; 0.8% | Yes | 1,749; 1,380; 1,555 | 2.7 to 3.6 | 1,010 to 1,100 |
+
+The guess was wrong. fio, with `O_DSYNC` on 12 files, shows why:
+
+| Requests | Writes, MiB/s | Reads, MiB/s |
+| --- | --- | --- |
+| The cluster's mix: reads of 84 KiB, and writes of 336 KiB and of 4 KiB | 688; 846; 876 | 369; 452; 466 |
+| Without the writes of 4 KiB | 968; 938; 998 | 516; 502; 533 |
+| Writes of 1 MiB alone | 1,833; 1,777; 1,778 | |
+
+**The cluster gets what fio gets for its requests.** Without any of a zone's five short writes it would gain 15%. An append moves 9.5 chunks: 3.2 of the log, 3.0 of GC's writes, 1.9 of its reads, 1.0 of clients' reads and 0.4 of the scrubber's.
+Even at the disk's sequential rate that allows only 3,000 appends/s, so the goal needs less write amplification than 85% fill permits.

@@ -49,7 +49,7 @@ The receiver worked, answered 500, stalled, or stored a batch and closed without
 | E2, E3, E5, E6 | A status line without a reason was refused. The count `010` was octal. The example consumer listed a deleted bucket without end. `--replace` dropped the authorities | Fixed |
 | Q1 | Append-only credentials filled a cluster in 37 s under a quota of 1,000 bytes, with empty trips that had 8 KB of headers | Fixed: 403 after 122 trips |
 | Q2 | The reservation of a large append's half-open first attempt gave its retry a final 403 | Fixed: 503 |
-| Q3 | Appends of one byte fill a cluster within a quota | [Open](bugs/tiny-appends-evade-a-quota.md) |
+| Q3 | Appends of one byte fill a cluster within a quota | [Fixed](quotas.md#small-appends) |
 
 ## Times
 

@@ -8,7 +8,7 @@ The 10 s bound held in three of nine runs. Of the other six, four exceeded it wh
 
 | Source | Promise | Check | Result |
 | --- | --- | --- | --- |
-| P1, and the brief | Three failure domains; survives two targets and any gateways | `locate`; a read-back after killing all gateways and two targets | Held |
+| P1 | Three failure domains; survives two targets and any gateways | `locate`; a read-back after killing all gateways and two targets | Held |
 | P2 | Every gateway returns the new content; appends keep their order, without gaps or duplicates | `bench check`, and the audit's linearizability | Held |
 | P3 | 404 after a DELETE; GC removes nothing live | The same, while GC ran continuously | Held |
 | P4 | Never stale data; only retryable errors | The same | Held |

@@ -46,6 +46,8 @@ the earliest first attempt is next, through whichever gateway it came. Beyond a 
 its payload after the grant. Other requests, and all before an upgrade is finalized, take turns at their sender. A write that is over a second from its turn is refused at once. Bulk reads get a guaranteed rate, and more only
 while appends do not slow down.
 
+When GC converts a segment to a [coded one](erasure-coding.md), the owner moves the index entries only once it has checked every member.
+
 The index is an in-memory LSM tree whose blocks have the [same bytes](../docs/on-disk-format.md#index) on zones. A checkpoint writes the
 new run and a manifest, then moves the root. The tail is bounded, and blocks load on demand, so failover time does not
 depend on the object count.

@@ -71,3 +71,17 @@ although rates 5% lower had 15 and 18. A likely cause is GC's recovery from the 
 
 - A lower rate of GC for a given pressure, since a higher one is much worse. It leaves less room before the throttle.
 - Filling the ends of GC's outputs with small records. By calculation that saves 0.1 of write amplification with zones of 4 MiB, and 0.3 with 1 MiB.
+
+## A second look, on a Xeon
+
+Profiles of 4 gateway threads and 6 targets at 85% full found no part worth a redesign. At 3,300 appends/s an append cost 306 µs in gateways, 177 in targets and 23 in etcd.
+
+| Part | Share | Limit |
+| --- | --- | --- |
+| Targets: the copy into a memory drive, with its CRC | 28% of a target; 7.3 µs per chunk | A separate program needs 4.6 µs from the L2 cache, and 8.3 from memory. With AVX-512 and prefetches into L2 it needs 4.7 and 7.2, which is 1% of an append. Not kept |
+| Gateways: `recv`, `splice`, `send` and `sendmsg` | 13, 11, 6 and 6% | Each byte is copied once on the way in, and only responses are copied on the way out |
+| Gateways: CRCs | 3.4% | [Verifying replies at once](large-bodies.md#one-download) removes a third of that for reads |
+| Gateways: planning, logging and applying a request; GC's scan; the signature | 12; 3; 2% | |
+| TLS, in a closed loop: AES, the rest of OpenSSL, and its copies | 5.6, 8 and 4.6% of a gateway | Two of the four copies are inside OpenSSL's record layer. We estimate 1.5% for the other two |
+
+Only 0.25% of the appends include a handshake, so handshakes do not set the p99 of `production`. Both rows peak when the gateways' threads are about two thirds busy, and TLS adds its whole cost to those threads.

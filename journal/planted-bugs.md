@@ -84,6 +84,15 @@ An image from before the owner's suspension did not work, because its write coun
 
 All 39 bugs were detected, 37 of them within 206 seeds. `unlogged_marks` first failed at seed 775. `timeout_excuses_two_replicas` was not detected by 500 random seeds, so it now uses `--takeovers`, where seed 15 detects it.
 
+## Rerun for 0.4.0
+
+All 46 bugs were detected at 85d228c1 or shortly after it, 43 of them within 57 seeds. The others took 135 (`usage_counts_unscanned_changes`), 147 (`reset_before_epoch_recorded`) and 253 (`unlogged_marks`).
+
+All 46 were detected again at 55bd0b0e, 45 of them within 133 seeds. `unlogged_marks` took 696, and remains the weakest.
+
+`no_barrier` still applied, but had stopped compiling, and that ended the whole run. Such a patch now fails only its own row. Each job also reuses one build, instead of configuring a new copy and
+fetching 410 objects from the cache for every bug.
+
 ## The takeover schedules
 
 Fencing bugs need several faults on specific nodes at specific steps, which random faults rarely produce. With

@@ -55,7 +55,7 @@ These were other machines, and slower ones: bare TCP with direct hops gave 39,70
 - A target had about 42 free zones of 768. A zone of exactly 2 MiB holds 31 chunks, and so wastes 3%. Open segments take another 1%. That leaves GC about 5% of the space as garbage, instead of 15%. The shape was kept, because it is that of the earlier runs.
 - Generators ended their warm-up up to 69 s apart, so with owner routing no period had all of them in the phase `measure`. That figure is from the 38 s in which all were in the warm-up at 85%.
 - With 9+3, the fill rose from 22,700 to 30,600 appends/s, and its longest wait fell from 26 to 8 s. The load afterwards was 14,000/s instead of 21,000, so the shorter waits then are no comparison. The count of incomplete segments also includes those of slow targets that were excluded for a moment.
-- 22 downloads were aborted with "no replica returned the record: it is absent". The generators' retries found no violation. I did not check whether those trips had just been deleted.
+- 22 downloads were aborted with "no replica returned the record: it is absent". The generators' retries found no violation. I did not check whether those trips had just been deleted. A [live one could be aborted so](bugs/moved-chunks-abort-a-delayed-download.md).
 
 ### Open: an overload that sustains itself
 
@@ -64,7 +64,9 @@ The controller's log has 413 reassignments for "no three targets have stored the
 0.2.0 had regained 28,000/s within 5 s of that fault, with eight failure domains and other machines.
 
 The suspected loop is not confirmed: reservations fail at the targets' floors, a range that waits for a zone counts as stalled, its reassignment abandons open segments and needs zones and etcd, and the balancer takes the same waits for saturated owners.
-No test reproduces it. The next question for these machines is whether it also happens at 70% fill, which separates the lack of zones from the reassignments.
+[A later model](overload-after-a-restart.md) showed that the reassignments are a symptom, and removed them. No test reproduces the overload. The next question for these machines is whether it also happens at 70% fill, which separates the lack of zones from the reassignments.
 
 **It does not.** On the same machines at 70%, and with 28,000 appends/s instead of 18,900, the cluster served the whole load through all six faults, and drained the backlog of the total outage at 38,000/s.
 No range was reassigned for either of those two reasons. So the loop needs the lack of zones. The wait of 11 s after the restart of all gateways remains, and I did not trace it.
+
+**Later:** the suspected loop was [mostly wrong](overload-after-a-restart.md), and after the fixes the overload [did not return](where-the-time-goes.md#48-gateways-and-320-targets-after-the-fixes).

@@ -63,15 +63,30 @@ A range keeps its flag after its last quota is removed, because clearing it woul
 | A body's size is known when it begins | One without Content-Length reserved 1.1 MiB, and could stage 5 GiB | Each piece raises the reservation |
 | A range can get all of its rules after each change | Setting 10,000 quotas took 43 s of CPU time in the simulator | The ledger sends the changes: 0.7 s |
 | A new owner can wait 1 s for a total | When the ledger failed with it, writes to a range of 600,000 objects waited 1.1 s | It waits 0.2 s while it is still counting: 0.28 s |
+| The status page can poll the usage, and counts can stay once they exist | A review found that opening the page scanned every index, and left a lookup on each append for ever | The page has a button, and the buckets' counts end 10 minutes after the last query. At 1% of a thread, that costs as much as a new scan of 19 million objects |
 | Empty objects can be free | An independent tester (a model) filled a small cluster under a quota of 1,000 bytes, with 6,209 empty trips of 8.5 KB of key and headers | See below |
 | A reservation can cause a 403 | The same tester's retry of a large append was refused because of its own half-open first attempt | Such a refusal is a 503 |
 
 Adding the metadata to the data would keep an object of 1,000 bytes out of a quota of 1,000. A second limit would need a second allowance and
 ledger. Instead a range charges the larger of its data and its metadata less 1 MiB, so a prefix takes at most about twice its quota.
-**Still not counted:** the key and the envelope that each append stores on the drives. With appends of one byte and keys of 1 KB, the tester measured 2,300 bytes
-per counted byte and copy, and filled a cluster of 64 MiB per target in 19 s under a quota of 1 MB. Counting it needs each object's number of chunks, which the index does not store.
-A scan could count them, but would visit 23,000 chunks per trip, again at each delete. A count in memory would be lost with each move, which such a load causes.
-The fix is a chunk count in the object's entry.
+
+## Small appends
+
+The same tester then let 16 clients append one byte at a time to keys of 1 KB, under a quota of 1 MB. After 19 s, three targets of 64 MiB were full, and other prefixes got 507. The usage was 23,515 bytes.
+Each append stores an envelope, and its key both in its log record and in the zone's footer: 2,300 bytes per copy, of which the quota counted one.
+
+| Option | Against |
+| --- | --- |
+| A scan counts each object's chunks | It visits 23,000 chunks per trip, and again at each delete |
+| A count in memory | It is lost with each move, which such a load causes |
+| A count in the object's attributes | No new field, but a second log record for each small append |
+| A count of all chunks in the object's entry | Three more bytes in each append's log record, also for 64 KiB |
+| **A count of only the small appends** | The overhead of the others stays uncounted, but is at most an eighth of their data |
+
+The count is a field of `ObjectInfo`, so kept and restored objects have it too, and it is stored only if it is not 0. Its overhead is added to `metadata_bytes`, so a prefix still takes at most about twice its quota.
+An object of an earlier release has the count 0, and its later appends are counted. Gateways exchange `ObjectFields` as it is in memory, and 0.4.0 had used its last reserved bytes, so the forwarded response omits the count.
+
+The same load now gets 403 after 891 appends in all. The quota has then counted 2.05 MB of metadata, and one copy takes 2.15 MB on the drives (one run).
 
 ## Measurements
 

@@ -371,3 +371,34 @@ After both, 8,000 seeds from 177,000,000 passed, and 1,500 with `--rebuilds` fro
 | 173320464 at e631a7d, in another run | A repaired offline zone and a restart left a range waiting | [Fixed](bugs/repaired-offline-zone-discredits-standbys.md) |
 | 176091696 | A root from an etcd snapshot crashed its owner | [Fixed](bugs/restored-root-crashes-the-owner.md) |
 | 176140584 | Offline zones destroyed two drives' superblocks, and all power failed. Recovery [waited for `declare-lost --drive`](bugs/late-mount-excuses-a-replica.md), and the status asked for it | As in seed 140003423, but the third fault came after the simulated operator had decided not to read the status. It now reads it, and its condition for the command is unchanged |
+
+## Seeds for 0.4.0
+
+A seed costs 0.74 CPU seconds at `-O1` and 0.70 at `-O2`, on a loaded machine: 0.03 with `--takeovers`, 1.3 with `--coded`, and 2.5 with `--coded --rebuilds`.
+The profile is still flat. `memmove` leads with 6%, and no checker exceeds 2% with its callees, so nothing was optimized.
+
+These seeds ran at `-O1` while the code still changed. They start at 500,000,000.
+
+| Commit | Seeds | With `--coded` | Failed |
+| --- | --- | --- | --- |
+| 9e1ae6be, d6d8aeb0 and b10ade62 | 6,958 | 1,172 | None |
+| 0834e9e4 | 9,506 | 2,344 | 500008174, 500010748 |
+| c720dc3e | 2,022 | 478 | None |
+| a4afbfd9 | 2,480 | 594 | 500020813 |
+| 084c37b0 | 676 | 202 | None |
+
+Later, 084c37b0 reached 46,586 seeds, 5,234 of them coded, and five failed. **The goal of 100,000 passing seeds on the final code was missed.** Only 6b54120e changed the product after it.
+
+Of the table's 21,642, 3,560 were takeovers. For the first time, `--coded` was combined with `--rebuilds` or `--upgrades` in thousands of seeds: 2,678 ran, and none failed.
+
+| Seed | Cause | Outcome |
+| --- | --- | --- |
+| 500008174 with `--upgrades`, at 0834e9e4 | **A late PUT undid a DELETE, before the upgrade's finalization.** It was 4.2 s late, its client's clock hid that, its close came later still, and the range had changed its owner after the deletion. Cluster version 1 keeps deletions only in the owner's memory, as 0.3.0 does | The simulator demanded more than the product promises. The API reference now states that limit. The simulator delays no close of such a request once an owner of version 1 has changed. All other late requests are as before, and the same schedule passes |
+| 500010748 with `--rebuilds`, at 0834e9e4 | **Two of three drives stayed stale, and no write was possible.** The third had been rolled back and readmitted 80 s earlier, and lacked a dead segment, which repair therefore ignored. The segment's release was not yet durable when the others rolled back. A readmitted drive's absent replica is *unknown*, so `CopyVerifier` found neither a copy nor evidence of a release | [Fixed](stale-drive-readmission.md#a-second-readmission). Nothing was lost |
+| 276, a fixed seed, at 04f76761 | The same, for seven dead segments or more | The same fix makes the same schedule pass. Seed 544 had failed at about ab131f774 with this symptom, and later passed without a fix. It was not replayed |
+| 500020813 with `--upgrades --full`, at a4afbfd9 and 084c37b0 | **The same symptom, without a readmission.** Dead segments were still in the range's table. The one that was traced had a replica on a stale drive that had been erased since, and two on drives that were now stale. So no drive could report it as absent | Open, and nothing was lost. A build that counts every segment without a copy as released, if the index does not refer to it, passes the seed. That is unsafe for a shared segment, to which another range may refer. A fix needs that exception |
+| 500023644, at 084c37b0 | **A readmission failed the drive.** Its old image had no free zone for the superblock, so the drive kept its dead zones, and the check for leaks reported them | Open, and nothing was lost. It is a [known limit](stale-drive-readmission.md) of the readmission: the drive must be replaced. The simulated operator does not do that |
+| 500025890 with `--rebuilds`, at 084c37b0 | **The linearizability checker exceeded the CPU limit,** after the product's run had ended. One key had 102 operations with unknown outcomes, and restores with many variants. A retry bounds the configurations that it keeps, but not those that it visits | Open in the checker. The history is linearizable: a build whose bounded passes stop after 8 times as many steps as they may keep configurations, once they have one, passed the seed in 4.9 CPU seconds. That change had no review, and was not kept. Retries over the last 2 events did not help |
+| 500054044 with `--upgrades --rebuilds`, at 084c37b0 | **Two objects stayed unreadable, within the failure model.** One drive of their segment was rolled back, and another replica's zone went offline. The third drive had lost a zone earlier, and had been readmitted. After it had finished a zone by itself and lost power, it was stale again | **Open.** The third copy was neither reset nor damaged, but it was not served. Why that drive counted as stale is not known. My first reading, that three targets had been damaged, was wrong |
+| 500056244 with `--coded --upgrades`, at 084c37b0 | Two of a coded segment's four members were powered off, and a third had a corrupt record that had not been detected | Open. The read failed while three members were unusable. Why the corruption outlasted the repair phase is not known |
+| 500027871 with `--upgrades`, at 084c37b0 | **A timeout cancelled a superblock write,** and the drive stayed stalled | [Fixed](bugs/timeout-cancels-superblock-write.md). Nothing was lost |

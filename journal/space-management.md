@@ -21,7 +21,7 @@ The last three *borrow*. A step borrows only if it gets no zone of a higher clas
 
 1. **Floor.** Only the target grants a zone, and never below the floor. Gateways' estimates affect only pacing.
 2. **Space first.** A write claims reserved bytes before it gets an LSN, so no append fails for lack of space.
-3. **Three or none.** A caller that a target refuses returns its other reservations.
+3. **Three or none.** A caller that a target refuses returns its other reservations. For the data class, the log first asks again for 0.6 s.
 4. **Undo.** A step that borrows frees as many zones as it takes, or is undone, after a crash by the next owner. So the number of faults does not matter.
 5. **Quota.** The exceptions are three segments per range, which the overflow floor includes: rewritten payloads, a checkpoint segment, and
    unmerged index entries. Mutations and GC wait for the merge rather than exceed that, unless it gets no zone.
@@ -71,9 +71,10 @@ GC and repair copy only segments that the root does not name, and that no writer
 duration of an evacuation:
 
 - **GC's rate** grows with the square of the smoothed pressure. A range's share of it is its share of the garbage.
-  Near the floors its groups shrink. If three copies exceed 90% fill, more of them then run concurrently.
+  While the pressure stays high, its unit of time shrinks to the duration of a copy. Near the floors its groups shrink. If three copies exceed 90% fill, more of them then run concurrently.
 - **Writes** may use a share of the zones above the floor. That share falls while the pressure stays high, so GC keeps the zones that its groups need.
 
+The free zones of a few much emptier targets count toward neither rate.
 Waiting writes proceed in the order of their first attempt. One that finds no space within a second or two is refused: with 507 if
 neither GC nor moves of replicas can free space, or if three copies exceed 90% fill, garbage is scarce and it has been retried for seconds; otherwise with 503. There is no 507 during a
 failover or a target's restart grace period.

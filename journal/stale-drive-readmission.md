@@ -1,6 +1,6 @@
 # A needed stale drive is readmitted, not erased
 
-The [last section](#the-evidence-returns) describes the final design. The earlier ones record its first version.
+The sections from [The evidence returns](#the-evidence-returns) on describe the final design. The earlier ones record its first version.
 
 ## Problem
 
@@ -127,7 +127,7 @@ The slow part of 0.3.0's evidence was only the reading of every record. There ar
 | Three damaged summaries | `RecoveryWaitsForItIfTheThirdReplicaIsDamaged` | A short trip | It waits, and the originals serve all of it (2, 3) |
 | The original is stale | `ServesAgainAfterTheOtherReplicasAreLost` | 503 for ever | It serves (3) |
 | A blocked recovery permits three old copies | `BlockedRecoveryPermitsNoReadmission` | Unreadable after the originals' return | They stay stale (1) |
-| The only other copy has damage | `DeadZoneTest` | The old zone was reset | The same at version 2: [see below](#what-remains) |
+| The only other copy has damage | `DeadZoneTest` | The old zone was reset | Still reset at version 2, until [dead zones were retained](#dead-zones-are-retained) |
 
 At 75% fill, the first write follows after 7.3 s in one simulated run, against 7.8 s without the evidence, which is collected during `drive_release_delay`.
 
@@ -146,13 +146,71 @@ Rule 1 needs most of 0.3.0's code anyway. The rest is `kScrubReplica` with the r
 Until the finalization, writes wait for the full scrub, as in 0.3.0. The tests that required a stale drive are as strict as before at version 1.
 `test_writes_resume_with_a_stale_drive_during_an_upgrade` upgrades one role of a real 0.3.0 cluster. Its three cases failed with the first version.
 
-### What remains
+## Dead zones are retained
 
-It takes three faults: one replica is lost, the second is damaged, and the third drive is stale, with an image from before GC moved the chunks. Its old zone is dead, and can be reset before a repair has found the damage,
-or by a blocked recovery. 0.3.0 kept those bytes, although no command could read them, and refused all writes until the drive was replaced. `DeadZoneTest` expects this failure at version 2.
+One loss remained. It took three faults: one replica is lost, the second is damaged, and the third drive is stale, with an image from before GC moved the chunks. Its old zone is dead, and was reset before a repair had found the damage,
+or by a blocked recovery. 0.3.0 kept those bytes, although no command could read them, and refused all writes until the drive was replaced.
 
-| Option, not built | Why not |
+| Option | Decision |
 | --- | --- |
-| Reset no old zone until the other copies have been read | A drive in use has [about 25 empty zones](bugs/writes-wait-for-a-stale-drive.md) at any fill, so writes would wait for hours again after a single fault |
+| Reset no old zone until one copy of every segment has been read | A drive in use has [about 25 empty zones](bugs/writes-wait-for-a-stale-drive.md) at any fill, so writes would wait for hours again after a single fault |
 | Keep old zones only while the drive has free ones | It would pass the test, and for the same reason protect almost no real drive |
-| Count a copy with known damage as none | [Damage in a dead record](bugs/dead-record-keeps-a-stale-drive.md) would stop writes for ever again, and unread damage would remain |
+| Readmit nothing while a last copy has damage | [Damage in a dead record](bugs/dead-record-keeps-a-stale-drive.md) would stop writes for ever again, and the drive could not supply the last intact copy |
+| Each range checks its own segments before it resets an old zone | The reconciler, the releaser and the recovery would each need the check. After a split, the old zone and the moved chunks may also have different primary ranges |
+| **The drive refuses those resets until every segment has two copies, or one that has been read** | Chosen |
+
+The earlier options had overlooked that a single fault leaves two other copies, so nothing needs to be read then. A readmission stores `retains_old_replicas` in the superblock, and the drive serves reads and its free zones at once.
+The controller asks all ranges for a second scrub, with the existing `CopyVerifier`, and then ends the retention. If a last copy is damaged, the retention lasts until that segment is repaired, moved or deleted.
+`DeadZoneTest` now passes at both versions, also after a restart of the target, and `MovedTripTest` checks that the retention ends.
+
+It costs 1 to 3 s. In these simulated runs, each target has 512 zones and is half full, the image follows 3,000 overwrites and lacks 1,000, and 10 PUTs per second continue. Each cell has three seeds, and no write got 507.
+
+| Faults | Drive latency | Longest wait before | Now | The retention lasts |
+| --- | --- | --- | --- | --- |
+| One of three drives is stale | 2 ms | 3.9 to 4.8 s | 5.0 to 6.0 s | 1.2 to 1.7 s |
+| The same | 20 ms | 6.3 to 8.3 s | 7.7 to 9.0 s | 1.2 to 2.2 s |
+| One of four is stale, and another is down | 2 ms | 4.3 to 4.8 s | 6.3 to 6.5 s | 1.7 s |
+| The same | 20 ms | 9.9 to 12.2 s | 13.8 to 14.2 s | 3.2 to 4.2 s |
+
+With two faults, the retention grows with the data that was written to both drives since the image, because each such segment has one copy, which must be read or repaired. Once the image's free zones are used, writes wait for that.
+0.3.0 read a copy of all of the drive's segments first. Two unread copies still count as sufficient, so the old zone is lost if both are damaged in the same record.
+
+## A second readmission
+
+An independent tester (a model) rolled back two of four drives repeatedly at 80% fill. Once, a drive stayed stale for ever, and writes got 507. The simulator met the same in about one seed of 5,000. Nothing was lost.
+
+A release is not logged while the log lacks zones, so the next owner lists the dead segment again. `CopyVerifier` excuses such a segment if one replica is absent and the range does not refer to it.
+But a drive that was ever readmitted answers `damaged` for every missing replica of an earlier boot, even one that it has reset. With the other two drives stale, all three replicas were unknown, and the scrub never completed.
+
+| Option | Decision |
+| --- | --- |
+| The drive remembers what it has reset | It needs a stored list without a bound |
+| Skip every segment that the range does not refer to | Unsafe for a shared segment: the other ranges ignore a defective one, because their list of replicas may be outdated |
+| Count `rolled_back` as absent in the shallow scrub only | The retention's scrub would still never complete |
+| **Count it as absent in every scrub** | Chosen |
+
+An absence never proved a release, because an undetected rollback looks the same. So every range that lists the segment still checks that it does not refer to it, and a recovery still fixes the freeing record in its root.
+`SegmentThatAReadmittedDriveHasResetDoesNotPreventTheNextReadmission` failed 30 of 30 seeds, and passes them. Its first two forms showed nothing: one rolled back all three replicas of a segment before its repair,
+and in the other, repair had replaced the old replicas, whose zones were active in the image.
+
+By reading, a dead segment still blocks the scrub if its replica on the readmitted drive is short, and the other two drives roll back before it is reset or repaired.
+
+## Two drives at once
+
+The same tester saw writes wait 10 to 15 s. The first readmission changed the topology within 25 ms, before the second target's next heartbeat. That invalidated the scrub and restarted `drive_release_delay`,
+and the first drive retained its dead zones meanwhile. [This scenario](two-stale-drives-test.patch) rolls back two of four drives at a high fill, up to five times, under load:
+
+| Option | The two readmissions are apart by | Both retentions end after | Result |
+| --- | --- | --- | --- |
+| Before | 3.7 s | 10.6 s | 296 to 386 writes got 507, in each of 7 seeds |
+| No delay while another drive retains its zones | 0.9 to 1.6 s, for a new scrub | 6.6 s | One seed: no 507, and a wait of 10.5 s |
+| **The decision holds for every target that was up, until it restarts or goes down** | 0.1 s | 6.6 s | No 507 in 7 seeds. Five still have a wait of 10.2 to 11.4 s, in 5 of 26 rollbacks |
+
+The chosen rule needs no new evidence, because it equals a directive that was sent to both targets and reached one late. `TwoDrivesAreReadmittedAfterOneDelay` failed 30 of 30 seeds, and passes them.
+
+The remaining wait follows the retention. In the one trace that was read, repair had filled the first drive that reset its zones, so three drives were at their floors while the fourth had 200 free zones, and GC cleared the backlog slowly.
+The scenario is not in the suite: it takes 10 to 30 s, and fails too irregularly for an expected failure.
+
+## A test that chose a crashed gateway
+
+`MovedTripTest` sent its DELETE to a random gateway, although its set-up crashes one of the two. It failed 16 of 30 seeds with `connection refused`, and the default seed after an unrelated change. It now names the running gateway, and passes all 30.

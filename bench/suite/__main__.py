@@ -77,6 +77,7 @@ ZONESTORE_ROWS: dict[str, Row] = {
         fleet_rows.measure_peak,
         shape={"tls": True, "block_size": 4096},
         options={"vehicle_connections": True, "vehicle_credentials": True},
+        rates_per_core=fleet_rows.CPU_RATES_PER_CORE,
     ),
     "wide": fleet_rows.measure_wide_cluster,
     "wide-default-zones": fleet_rows.measure_wide_default_zones,

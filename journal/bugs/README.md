@@ -54,7 +54,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The documented deployment omitted five safeguards](deployment-omits-safeguards.md)
 - [A replaced controller stored a drain that its successor did not see](deposed-controller-admits-drain.md)
 - [A replaced controller assigned ranges, and the active one never noticed](deposed-controller-assigns-ranges.md)
-- [While a deposed owner reaches only the targets, the other gateways run out of zones (open)](deposed-owner-exhausts-zones.md)
+- [While a deposed owner reached only the targets, the other gateways ran out of zones](deposed-owner-exhausts-zones.md)
 - [The remedy of `writes_discarded` was refused](discarded-writes-remedy-refused.md)
 - [The AWS CLI 2.36 could not download a growing trip](download-exceeds-its-checksum.md)
 - [A drain of a half-empty cluster made every write fail](drain-exceeds-capacity.md)
@@ -125,6 +125,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A repaired loss of a zone header later aborted downloads](lost-header-aborts-downloads.md)
 - [With thousands of buckets, reading the catalog saturated etcd](many-buckets-stop-catalog-reads.md)
 - [The MD5 ETag of a deleted trip matched its successor](md5-etag-matches-recreated-trip.md)
+- [A download of a live object was aborted if its chunks moved during a long wait](moved-chunks-abort-a-delayed-download.md)
 - [A target that a rebuild had named could not be declared lost by that name](missing-target-has-no-name.md)
 - [A new cluster's mistyped failure domain could not be corrected](mistyped-domain-is-permanent.md)
 - [A mistyped target name counts as a missing target in a rebuild](mistyped-name-blocks-rebuild.md)
@@ -277,7 +278,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Hundreds of lifecycle rules by tag caused continual failovers](tag-rules-stall-the-owner.md)
 - [Tags used up a full cluster's reserve, and no DELETE succeeded again](tags-block-deletes.md)
 - [The key of TLS session tickets was never replaced](ticket-key-never-replaced.md)
-- [Tiny appends fill a cluster within a quota (open)](tiny-appends-evade-a-quota.md)
+- [A timeout cancelled a superblock write, and the drive stayed stalled until a restart](timeout-cancels-superblock-write.md)
 - [Bodies of tiny chunks stalled a gateway](tiny-chunks-stall-gateway.md)
 - [Tombstones keep an empty cluster full (open for buckets that still exist)](tombstones-keep-cluster-full.md)
 - [A torn footer kept a stale drive that writes needed](torn-footer-keeps-a-stale-drive.md)

@@ -1,4 +1,4 @@
-# While a deposed owner reaches only the targets, the other gateways run out of zones (open)
+# While a deposed owner reached only the targets, the other gateways ran out of zones
 
 **Found by** an independent tester (a model), [on real processes](../independent-check-of-the-queue-and-balancer.md). 0.3.0 has it too. No data was lost.
 
@@ -13,16 +13,11 @@ The cluster had 12 targets of 160 zones of 1 MiB, was 70% full, and served 40 op
 | 0.3.0, this partition | 7.1 with 507, 4.2, 0.8, 0.8 |
 | 6a7dd992d, the gateway is killed instead | Below 1, twice |
 
-**Evidence.**
+**Cause.** The deposed owner keeps its ranges running. It takes each segment that the new owner frees for a loss, and starts a repair, which takes a zone and then fails for lack of a source.
+It resets no zone once a target has a later `root_sequence` than its root, and that included the zones of those failed copies. In the simulator it made about 1,000 of them in 36 s.
+The first guess, that it took zones for its writes, was wrong: its log reserved two.
 
-- The deposed owner keeps its ranges running. It logs `resets no zone`, because each target has a later `root_sequence` than its root.
-- In the one partition that was sampled, its GC copied nothing. The other two copied about 1,600 MiB in 31 s, against about 230 MiB in a partition of 0.3.0.
-- The free space rose from 123 to 393 MiB when one partition healed. In another it rose from 107 to 388 MiB after the deposed owner had stopped a range with `no zone is left for payloads whose segment failed`.
+**Fix.** A failed copy is reset directly, like any other allocation that no table lists. With the cluster above in the simulator, the longest wait after the failover's first 9 s fell from 8.9, 0.3 and 3.8 s to 0.0, 0.0 and 1.8 s.
+The deposed owner still attempts those repairs until it reaches etcd or a controller.
 
-**Probable cause, not confirmed.** The deposed owner takes zones for the writes that it cannot complete, and may not reset them. The zones were not counted by owner.
-Whether that matters on targets of 94,000 zones is unknown.
-
-**Possible fix, not tried.** An owner that finds a target ahead of its root could stop taking zones, as it already stops resetting them. It cannot simply stop the range, because a restored etcd looks the same.
-
-**Test.** None. To reproduce it, use `drop_packets([gateway], others)` of `tests/support/partitions.py` under that load, where `others` omits the targets.
-With one thread per gateway and 8 targets of 96 zones, one attempt with each release did not show it.
+**Test.** `DeposedOwnerTest.FailedRepairsHoldNoZones` in the simulator. The run on real processes was not repeated.

@@ -71,3 +71,11 @@ the cluster takes about 550 writes per second, so its 6,060 need 11 s in any ord
 | Both | | Over 10.7 s |
 
 A client of the known issue gives up after 10 s, so its figures are lower bounds. Further evacuations cost real processes a tenth of their rate at this fill (see above), so they remain a [patch](../backlog-gc.patch).
+
+## Two failed targets of few zones
+
+An independent tester (a model) ran 12 targets of 160 zones at 85% full, with only 50 appends per second. While two targets were killed, paused, cut off or slow for 12 s, writes often stopped for the whole fault,
+with 503 for GC or 507. Consecutive faults added up to 37 s for appends, and to over 60 s for large bodies. Version 0.3.0 waited for up to 22.5 s in one such run.
+With 480 zones per target, the longest waits were 2.9 to 9.8 s with replicas, and 12.8 s in one run with a code. They were at most 3.8 s at 78% full, which is the [advised](../../docs/promises.md#failure-model) 85% without one failure domain. [The check](../last-independent-check-of-0.4.0.md) lists the runs.
+
+Such a target has 24 zones without live data, and its reserves take most of them. That is the probable cause, and no fix was tried. `SmallTargetsKnownIssueTest` is the expected failure; it fails as expected for seeds 1 to 10.

@@ -1,4 +1,4 @@
-# Scrape the metrics_listen address of every node, with one job per cluster. docs/monitoring.md has the responses.
+# Scrape the metrics_listen address of every node, with one job per cluster. docs/troubleshooting.md has responses.
 groups:
   - name: zonestore
     rules:

@@ -85,8 +85,7 @@ Task<Result<void>> switch_coding(NodeEnvironment environment, std::string code) 
   AdminClient admin(environment, /*timeout=*/30s);
   ZS_CO_TRY(co_await admin.get_status());
   // A controller of release 0.3.0 does not know the request.
-  ZS_CO_ASSIGN(const ClusterVersion version, co_await read_cluster_version(environment.coordinator));
-  ZS_CO_TRY(check_feature_enabled(version, Feature::kCodedSegments));
+  ZS_CO_TRY(co_await check_cluster_feature(environment.coordinator, Feature::kCodedSegments));
   ZS_CO_TRY(co_await admin.set_coding_policy(policy));
   fmt::print("Coding is {}. Stored data is rewritten in the background; `zonestore status` shows the progress.\n",
              format_coding_policy(policy));

@@ -78,7 +78,7 @@ void add_store_options(CLI::App& command, Arguments& arguments) {
   group.add_value("--ca-file", arguments.ca_file, "Certificate authorities of https endpoints");
   group.add_value("--bucket", client.bucket, "Bucket, created if it is missing");
   group.add_value("--region", client.region, "Region in signatures");
-  group.add_choice("--routing", client.routing, {"random", "owner"}, "Gateway that receives a request");
+  group.add_choice("--routing", client.routing, {"random", "owner", "keep-alive"}, "Gateway that receives a request");
   group.add_flag("--sign-payloads", client.sign_payloads, "Send each body's SHA-256 instead of UNSIGNED-PAYLOAD");
   group.add_number("--attempt-timeout", client.attempt_timeout_s, "Seconds before a retry on another gateway", 0.001);
   group.add_number("--request-timeout", client.request_timeout_s, "Seconds of retries before a request is an error");

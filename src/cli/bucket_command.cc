@@ -20,8 +20,7 @@ std::string quote_text(const std::string& text) {
 Task<Result<void>> check_bucket_command(NodeEnvironment environment, const std::string& bucket, Feature feature) {
   if (!is_valid_bucket_name(bucket))
     co_return make_error(ErrorCode::kInvalidArgument, "bucket={} is not a valid bucket name", quote_text(bucket));
-  ZS_CO_ASSIGN(const ClusterVersion version, co_await read_cluster_version(environment.coordinator));
-  co_return check_feature_enabled(version, feature);
+  co_return co_await check_cluster_feature(environment.coordinator, feature);
 }
 
 }  // namespace zonestore

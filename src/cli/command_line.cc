@@ -1,8 +1,10 @@
 #include "cli/command_line.h"
 
 #include <absl/strings/str_replace.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <cstdio>
 #include <span>
 
 #include "cli/admin_commands.h"
@@ -80,18 +82,26 @@ void add_check_config_command(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("check-config", "Validate a configuration file and print the keys that it sets");
   command->add_option("file")->required();
-  const std::vector<std::string> roles = {"controller", "gateway", "target"};
-  command->add_option("--role", "Check the files and addresses of only this role")->check(CLI::IsMember(roles));
-  command->callback([command, roles] {
+  const std::vector<std::string> all_roles = {"controller", "gateway", "target"};
+  command->add_option("--role", "Check the files and addresses of only this role")->check(CLI::IsMember(all_roles));
+  command->callback([command, all_roles] {
     Settings settings;
     const std::string path = get_text(*command, "file");
     const Result<std::string> description = describe_settings_file(path, settings);
     if (!description) throw std::runtime_error(description.error().message);
-    for (const std::string& role : command->count("--role") > 0 ? (*command)["--role"]->results() : roles) {
+    const std::vector<std::string> roles = command->count("--role") > 0 ? (*command)["--role"]->results() : all_roles;
+    for (const std::string& role : roles) {
       const Result<void> checked = check_settings(settings, role);
       if (!checked) throw std::runtime_error(fmt::format("{}: {}", path, checked.error().message));
     }
     fmt::print("{}", *description);
+    std::fflush(stdout);  // The warnings follow the keys.
+    for (const std::string& role : roles) {
+      if (const auto keys = list_missing_keys(settings, role); !keys.empty()) {
+        fmt::print(stderr, "warning: a {} does not start unless a flag or a variable sets {}\n", role,
+                   fmt::join(keys, ", "));
+      }
+    }
   });
 }
 

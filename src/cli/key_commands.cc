@@ -244,8 +244,7 @@ Task<Result<void>> revoke_credential(NodeEnvironment environment, const Settings
 
 Task<Result<void>> revoke_session(NodeEnvironment environment, const Settings& settings, std::string session_name) {
   ZS_CO_ASSIGN(KeyCommand command, co_await start_command(environment, settings));
-  ZS_CO_ASSIGN(const ClusterVersion version, co_await read_cluster_version(environment.coordinator));
-  ZS_CO_TRY(check_feature_enabled(version, Feature::kSessions));
+  ZS_CO_TRY(co_await check_cluster_feature(environment.coordinator, Feature::kSessions));
   // A rebuilt etcd lacks the name's earlier revocations until the drives have restored them. A revision that is taken
   // before that may be too low.
   pb::SynchronizeKeysRequest restore_request;

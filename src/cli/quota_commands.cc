@@ -90,8 +90,7 @@ Task<Result<void>> remove_quota(NodeEnvironment environment, std::string bucket,
 
 Task<Result<void>> print_quotas(NodeEnvironment environment, std::string bucket, bool as_json) {
   if (bucket.empty()) {
-    ZS_CO_ASSIGN(const ClusterVersion version, co_await read_cluster_version(environment.coordinator));
-    ZS_CO_TRY(check_feature_enabled(version, Feature::kQuotas));
+    ZS_CO_TRY(co_await check_cluster_feature(environment.coordinator, Feature::kQuotas));
   } else {
     ZS_CO_TRY(co_await check_bucket_command(environment, bucket, Feature::kQuotas));
   }
@@ -145,8 +144,7 @@ Task<Result<void>> print_usage(NodeEnvironment environment, std::string bucket, 
 }
 
 Task<Result<std::string>> fetch_bucket_usages(NodeEnvironment environment) {
-  ZS_CO_ASSIGN(const ClusterVersion version, co_await read_cluster_version(environment.coordinator));
-  ZS_CO_TRY(check_feature_enabled(version, Feature::kQuotas));
+  ZS_CO_TRY(co_await check_cluster_feature(environment.coordinator, Feature::kQuotas));
   ZS_CO_ASSIGN(const auto response, co_await call_any_gateway(environment, kGetUsage, {}));
   Json buckets = Json::array();
   for (const pb::GetUsageResponse::Bucket& bucket : response.buckets()) buckets.push_back(convert_usage(bucket));

@@ -92,4 +92,14 @@ Result<void> check_settings(const Settings& settings, std::string_view role) {
       {.certificate_file = settings.certificate_file, .private_key_file = settings.private_key_file});
 }
 
+std::vector<std::string_view> list_missing_keys(const Settings& settings, std::string_view role) {
+  std::vector<std::string_view> keys;
+  if (settings.cluster_secret.empty()) keys.emplace_back("cluster_secret");
+  if (role == "gateway" && settings.access_key_id.empty()) keys.emplace_back("access_key_id");
+  if (role == "gateway" && settings.secret_access_key.empty()) keys.emplace_back("secret_access_key");
+  if (role == "target" && settings.failure_domain.empty()) keys.emplace_back("failure_domain");
+  if (role == "target" && settings.drive_paths.empty()) keys.emplace_back("drives");
+  return keys;
+}
+
 }  // namespace zonestore

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string_view>
+#include <vector>
 
 #include "cli/settings.h"
 #include "protocol/replication.h"
@@ -21,5 +22,8 @@ Replication choose_replication(const Settings& settings);
 // Checks what a node of `role` checks at its start, as far as that changes nothing: encryption, the certificate files,
 // the access key and the drive geometry. Settings that flags or the environment may add are not required.
 Result<void> check_settings(const Settings& settings, std::string_view role);
+
+// Returns the keys that `settings` lacks, and without which a node of `role` does not start.
+std::vector<std::string_view> list_missing_keys(const Settings& settings, std::string_view role);
 
 }  // namespace zonestore

@@ -42,11 +42,6 @@ Result<std::string> make_secret(const WebhookOptions& options) {
   return std::string(kWebhookSecretPrefix) + encode_base64({key.data(), key.size()});
 }
 
-Task<Result<void>> check_cluster_version(NodeEnvironment environment) {
-  ZS_CO_ASSIGN(const ClusterVersion version, co_await read_cluster_version(environment.coordinator));
-  co_return check_feature_enabled(version, Feature::kEvents);
-}
-
 Json convert_webhook(const pb::Webhook& webhook) {
   return {{"name", webhook.name()},
           {"url", webhook.url()},
@@ -73,7 +68,7 @@ Task<Result<void>> add_webhook(NodeEnvironment environment, WebhookOptions optio
       co_return make_error(ErrorCode::kInvalidArgument, "--ca-file {} contains a private key", options.ca_file);
   }
   ZS_CO_TRY(validate_webhook(webhook));
-  ZS_CO_TRY(co_await check_cluster_version(environment));
+  ZS_CO_TRY(co_await check_cluster_feature(environment.coordinator, Feature::kEvents));
   ZS_CO_ASSIGN(const pb::Webhook stored, co_await call_any_gateway(environment, kAddWebhook, request));
   if (as_json) {
     Json json = convert_webhook(stored);
@@ -86,7 +81,7 @@ Task<Result<void>> add_webhook(NodeEnvironment environment, WebhookOptions optio
 }
 
 Task<Result<void>> print_webhooks(NodeEnvironment environment, bool as_json) {
-  ZS_CO_TRY(co_await check_cluster_version(environment));
+  ZS_CO_TRY(co_await check_cluster_feature(environment.coordinator, Feature::kEvents));
   ZS_CO_ASSIGN(const pb::WebhookList list,
                co_await call_any_gateway(environment, kListWebhooks, pb::ListWebhooksRequest()));
   if (as_json) {
@@ -103,7 +98,7 @@ Task<Result<void>> print_webhooks(NodeEnvironment environment, bool as_json) {
 // The request itself succeeds for a missing webhook, so that it can be retried.
 Task<Result<void>> remove_webhook(NodeEnvironment environment, std::string name) {
   ZS_CO_TRY(validate_webhook_name(name));
-  ZS_CO_TRY(co_await check_cluster_version(environment));
+  ZS_CO_TRY(co_await check_cluster_feature(environment.coordinator, Feature::kEvents));
   ZS_CO_ASSIGN(const pb::WebhookList list,
                co_await call_any_gateway(environment, kListWebhooks, pb::ListWebhooksRequest()));
   if (std::ranges::count(list.webhooks(), name, &pb::Webhook::name) == 0)

@@ -39,6 +39,11 @@ Task<Result<ClusterVersion>> read_cluster_version(Coordinator& coordinator) {
   co_return decode_cluster_version(cluster.cluster_version());
 }
 
+Task<Result<void>> check_cluster_feature(Coordinator& coordinator, Feature feature) {
+  ZS_CO_ASSIGN(const ClusterVersion version, co_await read_cluster_version(coordinator));
+  co_return check_feature_enabled(version, feature);
+}
+
 Task<> refuse_outdated_peers(NodeEnvironment environment) {
   constexpr Duration kPollInterval = 250ms;
   for (uint32_t number = 0; number < kMaxClusterVersion; co_await environment.runtime.sleep_for(kPollInterval)) {

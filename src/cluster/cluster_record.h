@@ -22,6 +22,8 @@ Result<pb::ClusterRecord> decode_cluster_record(std::string_view value);
 
 // For commands, which receive no heartbeat replies. An etcd without a cluster has version 1.
 Task<Result<ClusterVersion>> read_cluster_version(Coordinator& coordinator);
+// Applies check_feature_enabled() to that version.
+Task<Result<void>> check_cluster_feature(Coordinator& coordinator, Feature feature);
 
 // Makes the transport refuse older peers once a finalization has begun, and then ends. It is for a standby controller,
 // which would otherwise reach a node that the active one refuses, and so make that one resign.

@@ -297,9 +297,10 @@ pb::Directives ActiveController::make_directives(const Member& member) const {
     if (node.is_drive_draining(drive.drive_id())) directives.add_draining_drive_ids(drive.drive_id());
     if (drive.drive_id() != 0 && node.is_drive_removed(drive.drive_id()) && summary_.is_evacuated())
       directives.add_removed_drive_ids(drive.drive_id());
+    if (stale_drive_policy_.may_end_retention(drive.drive_id())) directives.add_resettable_drive_ids(drive.drive_id());
     if (drive.state() != pb::DRIVE_STATE_STALE || get_target_state(state_, member.id.node_id) != pb::TARGET_STATE_UP)
       continue;
-    const StaleDrivePolicy::Action action = stale_drive_policy_.get_action();
+    const StaleDrivePolicy::Action action = stale_drive_policy_.get_action(node.record.boot_id());
     if (action == StaleDrivePolicy::Action::kErase) directives.add_released_drive_ids(drive.drive_id());
     if (action == StaleDrivePolicy::Action::kReadmit) directives.add_readmitted_drive_ids(drive.drive_id());
   }

@@ -67,8 +67,8 @@ bool Balancer::has_space_backlog() const {
 // a high request count is thus not enough.
 bool Balancer::may_repartition(MemberId source) const {
   const Member* member = find_value(state_.members, source);
-  return member != nullptr && (member->utilization == pb::THREAD_UTILIZATION_HIGH || member->capacity.is_saturated ||
-                               (!is_above_fill_ceiling_ && !has_space_backlog()));
+  return member != nullptr && (member->utilization == pb::THREAD_UTILIZATION_HIGH ||
+                               (!has_space_backlog() && (member->capacity.is_saturated || !is_above_fill_ceiling_)));
 }
 
 // Closing a range writes a checkpoint, and so does opening one. Those have reserved zones, in three failure domains.

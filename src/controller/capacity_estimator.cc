@@ -14,7 +14,8 @@ namespace {
 constexpr double kSampleWeight = 0.2;
 constexpr int kMaxDelayRatio = 3;
 constexpr Duration kMaxDelayExcess = 50ms;
-constexpr Duration kMaxStall = 500ms;  // A longer one is due to failed targets, and shows no capacity.
+constexpr Duration kMinBusyLinkDelay = 20ms;  // See journal/overload-after-a-restart.md.
+constexpr Duration kMaxStall = 500ms;         // A longer one is due to failed targets, and shows no capacity.
 // A thread with a processor of its own serves several times this load.
 constexpr double kMinBusyLoad = 1000;
 constexpr double kBackloggedLoadFraction = 0.01;
@@ -34,13 +35,16 @@ struct ThreadSample {
   double load = 0;
   bool has_ranges = false;
   bool is_changing = false;  // Its load is not yet measured, and its queue predates the change.
-  bool is_stalled = false;
+  bool is_stalled = false;   // Its queue waits for targets or zones, as another owner's would.
 };
 
 // Heartbeats wait in the same queues as requests, whether the processor or the link is the limit. A write needs two
 // round trips.
 Duration get_delay(const Member& member) {
-  return member.queue_delay + (2 * static_cast<int64_t>(member.round_trip_us + member.lateness_us) * 1us);
+  const Duration heartbeat_delay = 2 * static_cast<int64_t>(member.round_trip_us + member.lateness_us) * 1us;
+  // The queue of a thread whose processor and link are both free waits for targets, as that of another owner would.
+  const bool waits_for_targets = member.has_spare_cpu && heartbeat_delay < kMinBusyLinkDelay;
+  return heartbeat_delay + (waits_for_targets ? 0s : member.queue_delay);
 }
 
 // Returns the samples in the order of their members' ids.
@@ -57,7 +61,8 @@ std::vector<ThreadSample> sample_threads(ClusterState& state) {
     thread->has_ranges = true;
     thread->is_changing |=
         range.is_changing || range.meter.get_measured_time() < state.config.balancer.min_measurement_time;
-    thread->is_stalled |= !state.is_serving(range) || range.report.stalled_ms() * 1ms > kMaxStall;
+    thread->is_stalled |=
+        !state.is_serving(range) || range.report.stalled_ms() * 1ms > kMaxStall || range.report.awaits_zones();
   }
   return threads;
 }
@@ -107,6 +112,7 @@ void record_thread_delay(const ClusterState& state, Member& member, const pb::He
   if (!request.has_report()) return;
   const pb::NodeReport& report = request.report();
   member.utilization = report.utilization();
+  member.has_spare_cpu = report.has_spare_cpu();
   member.queue_delay = report.queue_delay_us() * 1us;
 }
 

@@ -221,8 +221,8 @@ size_t ClusterState::count_overdue_nodes() const {
   return count_nodes([&](const Member& member) { return member.liveness != Liveness::kDown && is_overdue(member); });
 }
 
-bool ClusterState::has_unreachable_target(const Member& member) const {
-  return std::ranges::any_of(member.unresponsive_addresses, [&](const std::string& address) {
+size_t ClusterState::count_unreachable_targets(const Member& member) const {
+  return std::ranges::count_if(member.unresponsive_addresses, [&](const std::string& address) {
     const Member* peer = find_member(address);
     return peer != nullptr && peer->role == pb::NODE_ROLE_TARGET && !peer->is_excluded && !is_overdue(*peer);
   });

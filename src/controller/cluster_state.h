@@ -54,10 +54,11 @@ struct Member {
   Duration interval_extension{};                // From the last reply to its heartbeats.
   double round_trip_us = 0;                     // A moving geometric mean over its heartbeats. 0 if unknown.
   Duration last_lateness{};
-  double lateness_us = 0;     // A moving mean of the time by which its heartbeats exceed their interval.
-  Duration queue_delay{};     // See NodeReport.
-  bool is_reported = false;   // A peer has reported it as unresponsive since its last heartbeat.
-  size_t reporter_count = 0;  // The nodes that still do.
+  double lateness_us = 0;      // A moving mean of the time by which its heartbeats exceed their interval.
+  Duration queue_delay{};      // See NodeReport.
+  bool has_spare_cpu = false;  // The same.
+  bool is_reported = false;    // A peer has reported it as unresponsive since its last heartbeat.
+  size_t reporter_count = 0;   // The nodes that still do.
   Duration down_duration{};
   Duration next_probe_time{};
   std::optional<Duration> failed_probe_time;  // The start of the last probe, if it failed.
@@ -147,7 +148,7 @@ struct RangeEntry {
   // The uptime, and the owner's report_count, when the root last changed or the owner last listed the range.
   Duration confirmation_time{};
   uint64_t confirmation_report_count = 0;
-  Duration excused_stall{};  // The part of report.stalled_ms in which its recovery awaited absent replicas.
+  Duration excused_stall{};  // The part of report.stalled_ms that another owner would have waited too.
   LoadMeter meter;
   Duration last_warm_time{};
   uint32_t stall_count = 0;            // Consecutive epochs that ended in a stall.
@@ -197,8 +198,9 @@ struct ClusterState {
   }
   // Counts the nodes with a member that is overdue and not down.
   size_t count_overdue_nodes() const;
-  // Returns whether `member` cannot reach a target that sends heartbeats and that is not excluded.
-  bool has_unreachable_target(const Member& member) const;
+  // Counts the targets that `member` cannot reach, although they send heartbeats and are not excluded.
+  size_t count_unreachable_targets(const Member& member) const;
+  bool has_unreachable_target(const Member& member) const { return count_unreachable_targets(member) > 0; }
 
   NodeEnvironment environment;
   const ControllerConfig& config;

@@ -40,7 +40,7 @@ std::vector<pb::EventBacklog> sum_event_backlogs(const ClusterState& state) {
 void add_full_backlog_ids(const std::vector<pb::EventBacklog>& backlogs, pb::Directives& directives) {
   for (const pb::EventBacklog& backlog : backlogs) {
     if (backlog.event_count() >= backlog.max_event_count())
-      directives.add_full_backlog_bucket_ids(make_backlog_id(backlog.bucket_id(), backlog.webhook()));
+      directives.add_full_backlog_ids(make_backlog_id(backlog.bucket_id(), backlog.webhook()));
   }
 }
 

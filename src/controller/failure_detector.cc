@@ -107,11 +107,15 @@ void FailureDetector::check_members(Duration elapsed) {
 
 // Keeps the heartbeats below max_heartbeat_rate, and below half of that during congestion.
 void FailureDetector::update_heartbeat_intervals() {
-  if (const size_t overdue_count = count_unexplained_overdue_nodes(state_); overdue_count > kMaxOverdueNodeCount) {
+  const size_t overdue_count = count_unexplained_overdue_nodes(state_);
+  // Every term starts with overdue nodes. That congestion ends with their first heartbeats.
+  const size_t unheard_count =
+      state_.count_nodes([](const Member& member) { return member.liveness == Liveness::kUnknown; });
+  if (overdue_count > kMaxOverdueNodeCount + unheard_count) {
     if (!state_.is_congested) log_warning("node_count={} are overdue; peers must confirm each failure", overdue_count);
     state_.congestion_end_time = state_.uptime + kCongestionDuration;
   }
-  state_.is_congested = state_.uptime < state_.congestion_end_time;
+  state_.is_congested = overdue_count > kMaxOverdueNodeCount || state_.uptime < state_.congestion_end_time;
   const bool has_process_members = is_feature_enabled(state_.cluster_version, Feature::kProcessMembers);
   double gateway_rate = 0;
   double target_rate = 0;

@@ -159,6 +159,8 @@ std::optional<MemberId> LoadModel::choose_owner(const RangeEntry& range, Limits 
     const std::tuple rank(has_memory ? 0 : 1 + (gateway.total.index_bytes / gateway.assignable_bytes),
                           has_owner_process && node_id == owner.node_id, candidate.cost);
     if (!candidate.thread || (best && rank >= best_rank)) continue;
+    const ResourceUsage& usage = threads_.at(*candidate.thread);
+    if (usage.range_count > 0 && usage.load + range.meter.get_load() > limits.max_thread_load) continue;
     best = candidate.thread;
     best_rank = rank;
   }

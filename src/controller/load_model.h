@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <map>
 #include <optional>
 #include <vector>
@@ -28,6 +29,7 @@ class LoadModel {
   struct Limits {
     bool may_exceed_memory_limit = false;
     size_t max_ranges_per_thread = SIZE_MAX;
+    double max_thread_load = INFINITY;  // A thread without a range may exceed it.
   };
 
   // Threads that cannot reach a target, stall or are draining are impaired. All are used if there is no other.

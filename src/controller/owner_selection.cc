@@ -10,9 +10,10 @@ namespace zonestore {
 namespace {
 
 constexpr Duration kFirstHeartbeatTimeout = 200ms;
-// After an outage, the other gateways are awaited for this long per range that a thread would otherwise take.
+// After an outage, the next gateway is awaited for this long per range that a thread would otherwise take.
 constexpr Duration kReturnTimeoutPerRange = 200ms;
-constexpr Duration kMaxReturnTimeout = 5s;  // Half of the 10 s in which ranges must serve again.
+constexpr Duration kMinReturnTimeout = 1s;
+constexpr Duration kMaxReturnDuration = 5s;  // For all gateways. Half of the 10 s in which ranges must serve again.
 constexpr size_t kMaxConcentrationFactor = 4;
 constexpr size_t kSafeRangesPerThread = 16;
 
@@ -79,7 +80,7 @@ std::vector<RangeEntry*> OwnerSelection::select_owners(std::vector<RangeEntry*> 
   std::vector<RangeEntry*> selected;
   for (const auto included : {LoadModel::ImpairedThreads::kNone, LoadModel::ImpairedThreads::kAll}) {
     LoadModel model(state_, included);
-    const LoadModel::Limits limits = compute_limits(model.get_threads().size());
+    const LoadModel::Limits limits = compute_limits(model);
     uint64_t refused_bytes = UINT64_MAX;
     for (RangeEntry* range : ranges) {
       const bool may_stay = state_.find_owner(*range) != nullptr && model.get_threads().contains(range->get_owner_id());
@@ -98,21 +99,29 @@ std::vector<RangeEntry*> OwnerSelection::select_owners(std::vector<RangeEntry*> 
   return selected;
 }
 
-LoadModel::Limits OwnerSelection::compute_limits(size_t available_thread_count) {
+LoadModel::Limits OwnerSelection::compute_limits(const LoadModel& model) {
+  const size_t available_count = model.get_threads().size();
   const auto [thread_count, absent_count] = count_threads(state_);
   LoadModel::Limits limits{.may_exceed_memory_limit = absent_count == 0};
-  is_in_outage_ |= absent_count >= kMaxConcentrationFactor * available_thread_count &&
-                   state_.ranges.size() > kSafeRangesPerThread * available_thread_count;
-  if (available_thread_count == 0) outage_end_time_.reset();
-  if (available_thread_count == 0 || !is_in_outage_) return limits;
-  if (!outage_end_time_) {
+  is_in_outage_ |= absent_count >= kMaxConcentrationFactor * available_count &&
+                   state_.ranges.size() > kSafeRangesPerThread * available_count;
+  if (available_count == 0) outage_end_time_.reset();
+  if (available_count == 0 || !is_in_outage_) return limits;
+  if (!outage_end_time_ || absent_count < min_absent_count_) {
     ZS_PROBE("controller.gateways_awaited");
-    outage_end_time_ = state_.uptime;
+    outage_end_time_ = outage_end_time_.value_or(state_.uptime);
+    last_return_time_ = state_.uptime;
+    min_absent_count_ = absent_count;
   }
-  const Duration timeout =
-      kReturnTimeoutPerRange * std::ssize(state_.ranges) / static_cast<int64_t>(available_thread_count);
-  if (state_.uptime - *outage_end_time_ < std::min(timeout, kMaxReturnTimeout))
-    limits.max_ranges_per_thread = (state_.ranges.size() + thread_count - 1) / thread_count;
+  const Duration timeout = std::max(
+      kMinReturnTimeout, kReturnTimeoutPerRange * std::ssize(state_.ranges) / static_cast<int64_t>(available_count));
+  if (absent_count == 0 ||
+      state_.uptime >= std::min(last_return_time_ + timeout, *outage_end_time_ + kMaxReturnDuration))
+    return limits;
+  limits.max_ranges_per_thread = (state_.ranges.size() + thread_count - 1) / thread_count;
+  const BalancerConfig& config = state_.config.balancer;
+  limits.max_thread_load = std::max(config.min_thread_load,
+                                    config.overload_ratio * model.get_total_load() / static_cast<double>(thread_count));
   return limits;
 }
 

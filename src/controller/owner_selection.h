@@ -16,11 +16,13 @@ class OwnerSelection {
   std::vector<RangeEntry*> select_owners(std::vector<RangeEntry*> ranges, size_t max_count);
 
  private:
-  LoadModel::Limits compute_limits(size_t available_thread_count);
+  LoadModel::Limits compute_limits(const LoadModel& model);
 
   ClusterState& state_;
   bool is_in_outage_ = false;
   std::optional<Duration> outage_end_time_;  // The uptime at which the first gateway was back.
+  Duration last_return_time_{};              // The same for the latest one, which left min_absent_count_ threads.
+  size_t min_absent_count_ = 0;
 };
 
 }  // namespace zonestore

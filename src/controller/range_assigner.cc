@@ -51,8 +51,8 @@ bool awaits_restarted_thread(const ClusterState& state, const RangeEntry& range)
 // Whether another owner would wait at least as long.
 bool is_stall_excused(const ClusterState& state, const RangeEntry& range) {
   if (awaits_absent_replicas(state, range)) return true;
-  // Freeing a zone needs the whole index, whose load and rewrite a new owner would start again.
-  if (!range.report.awaits_index()) return false;
+  // A new owner would get the same refusals, and could free no zone until it had loaded the index again.
+  if (!range.report.awaits_zones()) return false;
   const Member* owner = state.find_owner(range);
   return owner != nullptr && !state.has_unreachable_target(*owner) && !owner->lacks_coordinator;
 }
@@ -72,6 +72,8 @@ void revoke_ranges(ClusterState& state, MemberId owner_id) {
   log_warning("address={} is too slow to close a range, and loses all its ranges", owner->address);
   owner->capacity.load /= 2;
   owner->capacity.load_share /= 2;
+  // The others' loads are low while their clients wait for this owner, so any of their ranges would seem to fit.
+  avoid_owner(*owner, state.uptime);
   for (auto& [range_id, range] : state.ranges) {
     if (range.get_owner_id() == owner_id) range.revoked_epoch = range.root.epoch();
   }
@@ -116,7 +118,7 @@ void RangeAssigner::record_report(const Member& owner, const pb::RangeReport& re
     range->report.set_scrub_id(report.scrub_id());
     range->report.set_stalled_ms(report.stalled_ms());
     range->report.set_stall_reason(report.stall_reason());
-    range->report.set_awaits_index(report.awaits_index());
+    range->report.set_awaits_zones(report.awaits_zones());
     *range->report.mutable_awaited_replicas() = report.awaited_replicas();
   }
   if (report.stalled_ms() * 1ms < range->excused_stall) range->excused_stall = {};
@@ -146,7 +148,13 @@ RangeAssigner::Failure RangeAssigner::detect_failure(const RangeEntry& range) co
     const Duration backoff = kAbortBackoff * ((1 << std::min(range.abort_count, kMaxAbortDoublings)) - 1);
     return awaits_change || unconfirmed_time < backoff ? Failure::kNone : Failure::kAborted;
   }
-  const bool is_partitioned = state_.has_unreachable_target(*owner) || owner->lacks_coordinator;
+  // A recovery may need a particular target, whereas a serving log uses others. In a large cluster under load, some
+  // targets always answer probes late.
+  constexpr size_t kNodesPerToleratedTarget = 32;
+  const size_t tolerated_count =
+      range.report.state() == pb::RANGE_STATE_SERVING ? state_.nodes.size() / kNodesPerToleratedTarget : 0;
+  const bool is_partitioned = owner->lacks_coordinator || (state_.count_unreachable_targets(*owner) > tolerated_count &&
+                                                           !range.report.awaits_zones());
   const Duration timeout = is_partitioned ? state_.config.partitioned_stall_timeout : state_.config.stall_timeout;
   const bool is_stalled = range.has_report() && range.report.stalled_ms() * 1ms - range.excused_stall >=
                                                     timeout * (1 << std::min(range.stall_count, kMaxStallDoublings));

@@ -1,6 +1,11 @@
 #include "controller/stale_drives.h"
 
+#include <algorithm>
+#include <functional>
+#include <utility>
+
 #include "cluster/placeable_space.h"
+#include "controller/target_map.h"
 #include "policy/fill_ceiling.h"
 
 namespace zonestore {
@@ -8,14 +13,26 @@ namespace {
 
 constexpr Duration kBlockedRepairTimeout = 60s;
 
-// Returns 0 if no drive is stale. A drive becomes stale only when its target starts, so no earlier scrub has this id.
-uint64_t compute_scrub_id(const ClusterState& state, bool is_shallow) {
+bool is_stale(const pb::DriveReport& drive) { return drive.state() == pb::DRIVE_STATE_STALE; }
+
+// Returns 0 if no drive is selected. A drive becomes stale only when its target starts, and then retains its replicas
+// at most once, so no earlier scrub of this kind has this id.
+uint64_t compute_scrub_id(const ClusterState& state, const std::function<bool(const pb::DriveReport&)>& is_selected) {
   uint64_t scrub_id = 0;
   for (const auto& [node_id, node] : state.nodes) {
-    if (std::ranges::count(node.drives, pb::DRIVE_STATE_STALE, &pb::DriveReport::state) > 0)
-      scrub_id = (scrub_id + node.record.boot_id()) | 1;
+    if (std::ranges::any_of(node.drives, is_selected)) scrub_id = (scrub_id + node.record.boot_id()) | 1;
   }
-  return is_shallow ? scrub_id << 1 : scrub_id;
+  return scrub_id;
+}
+
+std::vector<uint64_t> list_retaining_drives(const ClusterState& state) {
+  std::vector<uint64_t> drive_ids;
+  for (const auto& [node_id, node] : state.nodes) {
+    for (const pb::DriveReport& drive : node.drives) {
+      if (drive.retains_old_replicas()) drive_ids.push_back(drive.drive_id());
+    }
+  }
+  return drive_ids;
 }
 
 bool is_scrub_complete(const ClusterState& state, uint64_t scrub_id) {
@@ -39,20 +56,55 @@ void StaleDrivePolicy::record_summary(const ClusterSummary& summary) {
   }
   may_readmit_ = is_feature_enabled(state_.cluster_version, Feature::kDriveReadmission);
   const bool is_repaired = summary.is_fully_replicated();
-  scrub_id_ = !is_repaired && are_drives_needed(summary) ? compute_scrub_id(state_, may_readmit_) : 0;
+  scrub_id_ = !is_repaired && are_drives_needed(summary) ? compute_scrub_id(state_, is_stale) : 0;
+  if (may_readmit_) scrub_id_ <<= 1;  // No scrub that reads records has an even id.
   if (!has_same_topology || (!is_repaired && scrub_id_ == 0)) delay_start_time_ = state_.uptime;
   action_ = is_repaired ? Action::kErase : Action::kKeep;
   if (is_scrub_complete(state_, scrub_id_)) action_ = may_readmit_ ? Action::kReadmit : Action::kErase;
+  update_readmitted_boots();
+
+  retaining_drive_ids_.clear();
+  if (scrub_id_ != 0) return;
+  retaining_drive_ids_ = list_retaining_drives(state_);
+  scrub_id_ = compute_scrub_id(state_, &pb::DriveReport::retains_old_replicas);
+  are_retained_replicas_redundant_ = is_repaired || is_scrub_complete(state_, scrub_id_);
 }
 
-StaleDrivePolicy::Action StaleDrivePolicy::get_action() const {
-  const bool is_current = state_.halt_reason.empty() && state_.map.has_current_topology(summary_version_);
-  return is_current && state_.uptime - delay_start_time_ > state_.config.drive_release_delay ? action_ : Action::kKeep;
+bool StaleDrivePolicy::is_summary_current() const {
+  return state_.halt_reason.empty() && state_.map.has_current_topology(summary_version_);
+}
+
+bool StaleDrivePolicy::may_end_retention(uint64_t drive_id) const {
+  return are_retained_replicas_redundant_ && is_summary_current() &&
+         std::ranges::count(retaining_drive_ids_, drive_id) > 0;
+}
+
+// The first readmission changes the topology. The other targets still get the directive with their next heartbeat,
+// which equals a late delivery of it.
+void StaleDrivePolicy::update_readmitted_boots() {
+  const bool is_decided = get_current_action() == Action::kReadmit;
+  const std::set<uint64_t> previous_ids = std::exchange(readmitted_boot_ids_, {});
+  for (const auto& [node_id, node] : state_.nodes) {
+    if ((is_decided || previous_ids.contains(node.record.boot_id())) && std::ranges::any_of(node.drives, is_stale) &&
+        get_target_state(state_, node_id) == pb::TARGET_STATE_UP)
+      readmitted_boot_ids_.insert(node.record.boot_id());
+  }
+}
+
+StaleDrivePolicy::Action StaleDrivePolicy::get_action(uint64_t boot_id) const {
+  if (get_current_action() == Action::kErase) return Action::kErase;
+  return state_.halt_reason.empty() && readmitted_boot_ids_.contains(boot_id) ? Action::kReadmit : Action::kKeep;
+}
+
+StaleDrivePolicy::Action StaleDrivePolicy::get_current_action() const {
+  const bool has_delay_passed = state_.uptime - delay_start_time_ > state_.config.drive_release_delay;
+  return is_summary_current() && has_delay_passed ? action_ : Action::kKeep;
 }
 
 void StaleDrivePolicy::request_scrub(pb::Directives& directives) const {
   directives.set_scrub_id(scrub_id_);
   directives.set_is_scrub_shallow(scrub_id_ != 0 && may_readmit_);
+  directives.mutable_retaining_drive_ids()->Assign(retaining_drive_ids_.begin(), retaining_drive_ids_.end());
 }
 
 bool StaleDrivePolicy::are_drives_needed(const ClusterSummary& summary) const {

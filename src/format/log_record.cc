@@ -10,7 +10,7 @@ namespace {
 
 // Both count every field that the functions below may write, without keys.
 constexpr size_t kMaxMemberBytes =
-    (26 * kMaxWireFieldSize) + sizeof(Md5Digest) + sizeof(ChecksumValue) + sizeof(EncodedMark);
+    (27 * kMaxWireFieldSize) + sizeof(Md5Digest) + sizeof(ChecksumValue) + sizeof(EncodedMark);
 constexpr size_t kMaxMoveBytes = 11 * kMaxWireFieldSize;
 
 void add_stream_id(WireWriter& writer, int field_number, StreamId id) {
@@ -38,6 +38,7 @@ void add_object_fields(WireWriter& writer, const ObjectFields& object) {
   writer.add_bool(pb::ObjectInfo::kReplacesTripFieldNumber, object.replaces_trip);
   writer.add_fixed64(pb::ObjectInfo::kAppendStampFieldNumber, object.append_stamp);
   writer.add_bool(pb::ObjectInfo::kSharesModifiedSecondFieldNumber, object.shares_modified_second);
+  writer.add_varint(pb::ObjectInfo::kSmallAppendCountFieldNumber, object.small_append_count);
 }
 
 void add_stream_moves(WireWriter& writer, std::span<const ChunkMove> moves) {

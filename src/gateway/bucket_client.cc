@@ -103,6 +103,7 @@ Task<Result<pb::StageCopiesResponse>> BucketClient::stage_copies(std::string_vie
                                                                  pb::StageCopiesRequest& request) {
   request.set_key(make_index_key(bucket_->bucket_id(), object_key));
   request.set_bucket_generation(bucket_->generation());
+  if (caller_ != nullptr) request.set_credential_hash(caller_->get_credential_hash());
   return ranges_->stage_copies(request, caller_);
 }
 

@@ -72,11 +72,11 @@ Task<Result<void>> BucketManager::update_bucket(std::string name, std::function<
   pb::BucketSettings settings = current->settings();
   modify(settings);
   if (has_unresolved_rules(settings)) {
-    ZS_CO_ASSIGN(pb::WebhookList webhooks, co_await webhooks_.list_webhooks());
+    ZS_CO_ASSIGN(const pb::WebhookList webhooks, co_await webhooks_.list_webhooks());
     ZS_CO_TRY(resolve_rules(webhooks, settings));
-    modify = [set_rules = std::move(modify), webhooks = std::move(webhooks)](pb::BucketSettings& changed) {
+    modify = [set_rules = std::move(modify), rules = settings.events().rules()](pb::BucketSettings& changed) {
       set_rules(changed);
-      std::ignore = resolve_rules(webhooks, changed);  // They are the rules that it has just resolved.
+      *changed.mutable_events()->mutable_rules() = rules;
     };
   }
   std::optional<uint64_t> max_lifecycle_bytes;

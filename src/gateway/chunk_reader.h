@@ -49,6 +49,7 @@ class ChunkReader final : public ObjectReader {
     Semaphore::Permit memory;
     std::vector<BufferChain> chunks;  // Those in `uncached` are empty until they are read.
     RecordBatch uncached;
+    uint64_t replica_id_sum = 0;  // Identifies the locations in `uncached`.
     bool has_ended = false;
     Result<void> outcome;
   };
@@ -85,6 +86,7 @@ class ChunkReader final : public ObjectReader {
 
   pb::ChunkPage page_;
   std::optional<uint64_t> refetch_position_;  // The last one at which a read failed.
+  bool has_deleted_version_ = false;          // `page_` was restored from `saved_pages_`.
   int next_chunk_index_ = 0;
   std::list<Batch> batches_;
   Semaphore::Permit returned_memory_;  // The caller holds the previous batch until its next call.

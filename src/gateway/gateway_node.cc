@@ -53,7 +53,8 @@ struct GatewayNode::Components {
   ReadWindow read_window{runtime, reader};
   ReadServices reads{runtime, read_window, chunk_cache, read_ahead_bytes, saved_page_bytes};
   FollowerRegistry followers{environment, membership, reads};
-  GatewayService service{reads, membership, catalog, buckets, ranges, followers};
+  PieceWriter pieces{environment, targets, config.range.replication};
+  GatewayService service{reads, pieces, membership, catalog, buckets, ranges, followers};
 
   UtilizationMeter utilization{};
   std::optional<Result<void>> join_result{};
@@ -76,9 +77,9 @@ struct GatewayNode::Components {
     for (const std::string& address : ranges.take_late_owner_addresses()) report.add_late_owner_addresses(address);
     if (config.read_thread_cpu_time) {
       constexpr double kMaxSpareUtilization = 0.6;  // Above it, queueing shows in the latency.
-      const bool has_spare_capacity =
-          utilization.add_sample(runtime.get_time(), config.read_thread_cpu_time()) < kMaxSpareUtilization &&
-          !host.is_congested(runtime.get_time());
+      report.set_has_spare_cpu(utilization.add_sample(runtime.get_time(), config.read_thread_cpu_time()) <
+                               kMaxSpareUtilization);
+      const bool has_spare_capacity = report.has_spare_cpu() && !host.is_congested(runtime.get_time());
       report.set_utilization(has_spare_capacity ? pb::THREAD_UTILIZATION_LOW : pb::THREAD_UTILIZATION_HIGH);
     }
     return report;
@@ -95,6 +96,7 @@ struct GatewayNode::Components {
     quotas.register_handlers(dispatcher);
     change_notifier.register_handlers(dispatcher);
     followers.register_handlers(dispatcher);
+    pieces.register_handlers(dispatcher);
     dispatcher.register_handler(kLocateObject, [this](const pb::LocateObjectRequest& request) {
       return service.locate_object({request.bucket(), request.key()});
     });
@@ -107,6 +109,8 @@ struct GatewayNode::Components {
                                   maintenance.apply_directives(directives);
                                   segments.scrub_id = directives.scrub_id();
                                   segments.is_scrub_shallow = directives.is_scrub_shallow();
+                                  segments.retaining_drive_ids.assign(directives.retaining_drive_ids().begin(),
+                                                                      directives.retaining_drive_ids().end());
                                   host.set_gateway_thread_count(directives.space().gateway_thread_count());
                                 });
     // The ranges' own tasks outlive `ranges`, so they must not call it.

@@ -2,15 +2,22 @@
 
 #include "gateway/bucket_manager.h"
 #include "gateway/follower_registry.h"
+#include "gateway/piece_writer.h"
 
 namespace zonestore {
 
 // Implements ObjectService with requests to range owners and reads from targets.
 class GatewayService final : public ObjectService {
  public:
-  GatewayService(ReadServices reads, ClusterView& view, BucketCatalog& catalog, BucketManager& buckets,
-                 RangeClient& ranges, FollowerRegistry& followers)
-      : reads_(reads), view_(view), catalog_(catalog), buckets_(buckets), ranges_(ranges), followers_(followers) {}
+  GatewayService(ReadServices reads, PieceWriter& pieces, ClusterView& view, BucketCatalog& catalog,
+                 BucketManager& buckets, RangeClient& ranges, FollowerRegistry& followers)
+      : reads_(reads),
+        pieces_(pieces),
+        view_(view),
+        catalog_(catalog),
+        buckets_(buckets),
+        ranges_(ranges),
+        followers_(followers) {}
 
   void mark_departing() { is_departing_ = true; }
 
@@ -72,6 +79,7 @@ class GatewayService final : public ObjectService {
   Task<Result<ListPage>> list_entries(ListQuery query, bool lists_uploads);
 
   ReadServices reads_;
+  PieceWriter& pieces_;
   ClusterView& view_;
   BucketCatalog& catalog_;
   BucketManager& buckets_;

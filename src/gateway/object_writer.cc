@@ -11,6 +11,8 @@ namespace zonestore {
 namespace {
 
 constexpr uint64_t kMaxStagingRequestCount = 4;
+// For a shorter body, the offer of its pieces to the PieceWriter would only add latency.
+constexpr uint64_t kMinDirectBodyBytes = uint64_t{4} << 20;
 // Far below LifecycleConfig::staged_body_timeout. At the minimum rate of a sender, one piece takes over two hours.
 constexpr Duration kBodyRefreshInterval = 30s;
 
@@ -69,6 +71,9 @@ Task<Result<WriteResponse>> ObjectWriter::start_large_body(TaskScope& refresh_sc
   refresh_scope.spawn(refresh_staged_body());
   ObjectReader* const source = body_.get_stored_source();
   const bool copies_chunks = source != nullptr && client_.can_stage_copies() && BodyCopier::is_worthwhile(*source);
+  // Only the log raises a staged body's size, which quotas count.
+  if (!copies_chunks && client_.can_stage_copies() && request.body_offset >= kMinDirectBodyBytes)
+    max_direct_offset_ = request.body_offset;
   ZS_CO_TRY(co_await (copies_chunks ? stage_copy(*source) : stage_pieces()));
   co_return {};
 }
@@ -125,6 +130,11 @@ Task<Result<void>> ObjectWriter::stage_piece(uint64_t offset, BufferChain payloa
   request.body_offset = offset;
   request.payload = std::move(payload);
   add_chunk_checksums(request);
+  if (offset + request.payload.size() <= max_direct_offset_ && !co_await pieces_.stage_chunks(client_, key_, request)) {
+    ZS_PROBE("piece.logged_instead");
+    max_direct_offset_ = 0;
+  }
+  if (request.payload.empty()) co_return {};
   const Result<WriteResponse> response = co_await client_.send_request(key_, request);
   if (!response) co_return make_staging_error(response.error());
   co_return {};

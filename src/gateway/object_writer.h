@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/chunk_reader.h"
+#include "gateway/piece_writer.h"
 
 namespace zonestore {
 
@@ -8,9 +9,9 @@ namespace zonestore {
 // is staged piece by piece, and a last request makes it visible.
 class ObjectWriter {
  public:
-  ObjectWriter(const ReadServices& services, BucketClient client, const std::string& key, WriteRequest& write,
-               BodySource& body)
-      : services_(services), client_(std::move(client)), key_(key), write_(write), body_(body) {}
+  ObjectWriter(const ReadServices& services, PieceWriter& pieces, BucketClient client, const std::string& key,
+               WriteRequest& write, BodySource& body)
+      : services_(services), pieces_(pieces), client_(std::move(client)), key_(key), write_(write), body_(body) {}
 
   // See ObjectService::write_object(). The task owns the writer, and is the only coroutine that a small body needs.
   Task<Result<WriteResponse>> write_object(this ObjectWriter self);
@@ -33,6 +34,7 @@ class ObjectWriter {
   void set_transfer_time(WriteRequest& write) const;
 
   const ReadServices& services_;
+  PieceWriter& pieces_;
   BucketClient client_;
   const std::string& key_;
   WriteRequest& write_;  // The last request.
@@ -40,6 +42,7 @@ class ObjectWriter {
   // Of the body's transfer, which may have begun at a proxy.
   const TimePoint start_time_ = services_.runtime.get_time() - (write_.is_append ? write_.transfer_ms * 1ms : 0ms);
   bool is_body_finished_ = false;
+  uint64_t max_direct_offset_ = 0;  // Pieces that end by this offset are first offered to `pieces_`.
 };
 
 }  // namespace zonestore

@@ -172,6 +172,7 @@ uint8_t BlockBuilder::encode_object(const EntryValue& value) {
   append_varint(entries_, value.size);
   encode_times(value);
   if ((value.flags & kHasDateLag) != 0) append_varint(entries_, value.date_lag_s);
+  if ((value.flags & kHasSmallAppends) != 0) append_varint(entries_, value.small_append_count);
   entries_.append(value.md5).append(value.checksum);
   state_.begin_object(value.version, value.size);
   return header_flags;

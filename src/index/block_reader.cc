@@ -176,6 +176,7 @@ void BlockReader::decode_object(uint8_t header) {
   value.size = input_.read_varint();
   decode_times();
   value.date_lag_s = (value.flags & kHasDateLag) != 0 ? static_cast<uint32_t>(input_.read_varint()) : 0;
+  value.small_append_count = (value.flags & kHasSmallAppends) != 0 ? input_.read_varint() : 0;
   value.md5 = input_.read_bytes(state_.layout.md5_size);
   value.checksum = input_.read_bytes(state_.layout.checksum_size);
   state_.begin_object(value.version, value.size);

@@ -82,8 +82,10 @@ EntryValue make_object_value(ValueType type, const ObjectFields& object, std::st
                    (uint64_t{checksum.algorithm_number} << kAlgorithmShift) |
                    (uint64_t{object.part_count} << kPartCountShift) | (object.replaces_trip ? kReplacesTrip : 0) |
                    (object.shares_modified_second ? kSharesModifiedSecond : 0) |
-                   (object.date_lag_s != 0 ? kHasDateLag : 0) | (object.append_stamp != 0 ? kHasAppendStamp : 0),
+                   (object.date_lag_s != 0 ? kHasDateLag : 0) | (object.append_stamp != 0 ? kHasAppendStamp : 0) |
+                   (object.small_append_count != 0 ? kHasSmallAppends : 0),
           .append_stamp = object.append_stamp,
+          .small_append_count = object.small_append_count,
           .md5 = object.md5.view(),
           .checksum = checksum.value.view(),
           .data = attributes};
@@ -96,6 +98,7 @@ ObjectFields get_object_fields(const EntryValue& value) {
   object.modified_ms = value.time_ms;
   object.date_lag_s = value.date_lag_s;
   object.append_stamp = value.append_stamp;
+  object.small_append_count = value.small_append_count;
   object.part_count = static_cast<uint32_t>(value.flags >> kPartCountShift);
   object.is_appended = (value.flags & kIsAppended) != 0;
   object.is_final = (value.flags & kIsFinal) != 0;

@@ -60,6 +60,7 @@ enum class ValueType : uint8_t {
 inline constexpr uint64_t kHasAppendStamp = uint64_t{1} << 47;
 // In the stored flags of an object.
 inline constexpr uint64_t kHasDateLag = uint64_t{1} << 46;
+inline constexpr uint64_t kHasSmallAppends = uint64_t{1} << 48;
 // In the stored flags of a deletion whose time is derived from the object's modification time.
 inline constexpr uint64_t kHasModificationTime = 4;
 
@@ -74,6 +75,8 @@ struct EntryValue {
   int64_t time_ms = 0;         // Object, deletion.
   uint64_t flags = 0;          // Object: its small fields. Deletion: 0 without a time. Upload: 0 if removed.
   uint64_t append_stamp = 0;   // Object, deletion. It is 0 unless `flags` has kHasAppendStamp.
+  // Object. It is 0 unless `flags` has kHasSmallAppends.
+  uint64_t small_append_count = 0;
   std::string_view md5;
   std::string_view checksum;
   // Object: the attributes. Upload: a serialized pb::UploadInfo. Event: a serialized pb::Event, or empty if removed.

@@ -85,7 +85,8 @@ Task<Result<void>> Evacuator::evacuate_chunks(const VictimGroup& group) {
     ZS_CO_TRY(co_await writer.copy_survivors());
   }
   if (const std::optional<SegmentId> segment_id = writer.find_oversized_victim()) table_.mark_oversized(*segment_id);
-  if (!group.is_conversion) context_.space.record_evacuation(context_.runtime.get_time() - start_time);
+  const Duration duration = context_.runtime.get_time() - start_time;
+  if (!group.is_conversion) context_.space.record_evacuation(duration, writer.get_copy_duration().value_or(duration));
   for (const auto& list : lists) ZS_CO_TRY(list);
   co_return {};
 }

@@ -22,10 +22,17 @@ double get_required_pressure(double utilization) {
   return kPressurePerUtilization * (utilization - kMaxCheapUtilization);
 }
 
-// Most suspicions end within milliseconds, and a substitute target would pull every survivor over the network.
 bool has_suspected_target(const TargetMonitor& targets, const OutputKey& key) {
   return std::ranges::any_of(key.target_ids, [&](uint32_t target_id) {
     return target_id != key.deferred_target_id && targets.is_suspected(target_id);
+  });
+}
+
+// The suspicion of a target that still replies ends soon, and a substitute would pull every survivor over the network.
+bool awaits_probe(const MaintenanceContext& context, const OutputKey& key) {
+  return std::ranges::any_of(key.target_ids, [&](uint32_t target_id) {
+    return target_id != key.deferred_target_id && context.targets.is_suspected(target_id) &&
+           context.space.accepts_copies(target_id);
   });
 }
 
@@ -43,7 +50,7 @@ std::optional<GroupBuilder::PlannedGroup> GroupBuilder::find_best_group(const st
     const OutputKey& key = entry->first.first;
     std::vector<Victim> victims = list_admitted_victims(*entry);
     // With one evacuation per key, a slow target cannot occupy all slots.
-    if (victims.empty() || (!key.is_coded && running_keys.contains(key))) continue;
+    if (victims.empty() || (!key.is_coded && (running_keys.contains(key) || awaits_probe(context_, key)))) continue;
     const TargetIds target_ids = RedundancyScheme(*context_.find_segment(victims.front().segment_id)).list_target_ids();
     const double pressure = sum_pressures(context_.space, target_ids) / static_cast<double>(target_ids.size());
     const size_t max_victim_count = context_.config.max_group_size;

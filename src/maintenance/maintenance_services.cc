@@ -48,7 +48,7 @@ void MaintenanceServices::apply_directives(const pb::Directives& directives) {
   // A new cluster soon has a range on every thread.
   const pb::ClusterSpace& cluster = space_.get_cluster_space();
   segments_.placement.set_range_count(std::max(cluster.range_count(), cluster.gateway_thread_count()));
-  const auto& full_backlog_ids = directives.full_backlog_bucket_ids();
+  const auto& full_backlog_ids = directives.full_backlog_ids();
   event_limits_.full_backlog_ids.assign(full_backlog_ids.begin(), full_backlog_ids.end());
   const uint64_t spare_bytes = space_.get_spare_bytes() / kReplicaCount / std::max(cluster.range_count(), 1U);
   event_limits_.spare_bytes = std::max(spare_bytes, cluster.is_provisional() ? event_limits_.spare_bytes : 0);

@@ -52,7 +52,7 @@ class RangeMaintenance {
   IdleTripCloser closer_{context_.runtime, services_.config_.lifecycle, context_.range};
   EventDeliverer deliverer_{context_.runtime, context_.range, services_.webhooks_, services_.config_.event_sender};
   KeptTripEvictor evictor_{context_, services_.kept_trips_};
-  ChunkCopier chunk_copier_{context_, services_};
+  ChunkCopier chunk_copier_{context_, services_, services_.environment_.transport};
   TaskScope scope_;
 };
 

@@ -46,7 +46,10 @@ Task<Result<void>> ReplicaCopier::replace_replica(pb::Segment segment, Replaceme
   const auto reply = co_await context_.targets.call_responsive_target(request.destination(), kCopyReplica, request,
                                                                       get_replica_copy_timeout(segment));
   if (!reply) {
-    releaser_.reset_replicas({&request.destination(), 1});
+    // Not through the releaser, which resets nothing once this owner is deposed. Most of its repairs then fail.
+    pb::Segment failed_copy;
+    *failed_copy.add_replicas() = request.destination();
+    allocator.discard_segment(failed_copy);
     if (!has_error(reply, ErrorCode::kOverloaded)) {
       for (const pb::Replica& source : request.sources()) reconciler_.request_report(source.target_id());
     }

@@ -71,9 +71,8 @@ class SpaceMonitor {
   bool is_above_throttle(uint32_t target_id) { return get_target_space(target_id).is_above_throttle; }
   // `is_late` means that the target took much longer than the others for the same copy.
   void record_copy(uint32_t target_id, bool is_late);
-  void record_evacuation(Duration duration) {
-    evacuation_durations_.at(evacuation_count_++ % evacuation_durations_.size()) = duration;
-  }
+  // `copy_duration` is the part of `duration` in which the targets copied.
+  void record_evacuation(Duration duration, Duration copy_duration);
   // The time unit of GC's and writes' pacing. It is the minimum of the recent samples, so a fault does not outlast
   // them.
   Duration get_evacuation_duration() const;
@@ -98,6 +97,8 @@ class SpaceMonitor {
   double get_usable_fraction() const;
   // Returns the free zones above the collect watermarks that some segment could use, relative to the capacity.
   double compute_surplus_fraction() const;
+  // Returns the fraction of a target's zones beyond which its free zones are no headroom.
+  double compute_max_free_fraction() const;
   TargetSpace get_target_space(uint32_t target_id);
   TargetSpace compute_target_space(const TargetInfo& target, const Watermarks& watermarks, double free_zone_count,
                                    double sample_weight);
@@ -110,6 +111,7 @@ class SpaceMonitor {
   boost::unordered_flat_map<uint32_t, TargetHistory> histories_;
   std::array<std::optional<Duration>, 4> evacuation_durations_;
   size_t evacuation_count_ = 0;
+  double mean_copy_share_ = 1;  // Of an evacuation's duration.
   Headroom headroom_;
   boost::unordered_flat_map<uint32_t, TargetSpace> target_spaces_;  // Computed with headroom_.
   TimePoint headroom_time_ = services_.runtime.get_time() - 1h;

@@ -27,6 +27,8 @@ class SurvivorWriter {
   void add_victim(pb::Segment victim, std::vector<Survivor> survivors);
   // Fills the outputs, commits the moves, and seals or resets each output. Also returns the errors of earlier calls.
   Task<Result<void>> copy_survivors();
+  // From the start of copy_survivors() to the last reply to a copy request. Nothing if it sent none.
+  std::optional<Duration> get_copy_duration() const { return copy_duration_; }
   // Returns the victim whose survivors did not fit in a borrowed output, which was therefore reset.
   // Requires: copy_survivors() has succeeded.
   std::optional<SegmentId> find_oversized_victim() const;
@@ -49,6 +51,8 @@ class SurvivorWriter {
   void set_merged_counts();
   // Returns the source of the next survivor, or null if there is none or it does not fit in `output`.
   Source* find_next_source(const Output& output);
+  // Makes the largest survivor of at most `free_bytes` the next one of its source, and returns that source or null.
+  Source* advance_fitting_survivor(uint64_t free_bytes, uint32_t block_size);
   uint32_t get_freed_percent() const;
   CopyRecordsRequest prepare_batch(Output& output, std::vector<LiveChunk>& chunks);
   void account_survivor(Output& output, const pb::Segment& victim, const Survivor& survivor) const;
@@ -65,6 +69,8 @@ class SurvivorWriter {
   std::vector<Output> outputs_;
   bool is_borrowed_ = false;  // The only output must empty a victim with one commit, or be reset.
   Result<void> outcome_;
+  TimePoint copy_start_time_;
+  std::optional<Duration> copy_duration_;
 };
 
 }  // namespace zonestore

@@ -11,9 +11,9 @@ namespace {
 
 constexpr size_t kTypicalMetadataSize = 128;
 constexpr double kMinUtilization = 1.0 / 256;
-// A victim joins a group if its score is at most this far below the second best: a factor of five. The best is often
+// A victim joins a group if its score is at most this far below the second best: a factor of 16. The best is often
 // the remainder of an earlier group.
-constexpr double kGroupScoreRange = 2.3 * kScorePerDoubling;
+constexpr double kGroupScoreRange = 4 * kScorePerDoubling;
 constexpr double kUtilizationError = 0.03;  // Records die between a scan and the copy.
 
 uint64_t estimate_record_footprint(const pb::Segment& segment, SegmentUsage usage, size_t metadata_size) {

@@ -143,8 +143,9 @@ Task<Result<void>> ZoneReconciler::reconcile_target(uint32_t target_id) {
   const bool may_have_last_copy =
       std::ranges::any_of(missing_segment_ids, std::bind_front(&ZoneReconciler::lacks_copy, this));
   releaser_.set_earlier_boots_kept(target_id, may_have_last_copy);
-  if (may_have_last_copy) {
+  if (may_have_last_copy || report.retains_old_replicas) {
     ZS_PROBE("orphans.kept");
+    state.reconciled_boot_id.reset();
     std::erase_if(orphans, [&](const auto& orphan) { return orphan.replica().boot_id() != boot_id; });
   } else if (has_exact_usage) {
     state.reconciled_boot_id = boot_id;

@@ -1,6 +1,7 @@
 #include "protocol/forwarding.h"
 
 #include <bit>
+#include <cstddef>
 #include <utility>
 
 namespace zonestore {
@@ -30,6 +31,11 @@ std::string_view view_struct(const Struct& value) {
   return {reinterpret_cast<const char*>(&value), sizeof(value)};
 }
 
+// A write's response consists of the bytes before and after the object's small_append_count, which 0.3.0 lacks.
+constexpr size_t kObjectPartSize = offsetof(ObjectFields, small_append_count);
+constexpr size_t kOutcomePartSize = sizeof(WriteResponse) - sizeof(ObjectFields);
+static_assert(offsetof(WriteResponse, object) == 0 && kObjectPartSize == 96 && kOutcomePartSize == 24);
+
 template <typename... Parts>
 [[gnu::always_inline]] inline Buffer concatenate_parts(Parts... parts) {
   Buffer bytes = Buffer::allocate((parts.size() + ...));
@@ -43,6 +49,14 @@ bool take_struct(std::string_view& bytes, Struct& value) {
   if (bytes.size() < sizeof(value)) return false;
   bytes.copy(reinterpret_cast<char*>(&value), sizeof(value));
   bytes.remove_prefix(sizeof(value));
+  return true;
+}
+
+bool take_write_response(std::string_view& bytes, WriteResponse& response) {
+  if (bytes.size() < kObjectPartSize + kOutcomePartSize) return false;
+  bytes.copy(reinterpret_cast<char*>(&response), kObjectPartSize);
+  bytes.copy(reinterpret_cast<char*>(&response) + sizeof(ObjectFields), kOutcomePartSize, kObjectPartSize);
+  bytes.remove_prefix(kObjectPartSize + kOutcomePartSize);
   return true;
 }
 
@@ -123,8 +137,12 @@ Result<RpcMessage> encode_forwarded_response(Result<ResponseStamp> outcome, cons
   }
   ZS_ASSIGN(const ResponseStamp stamp, std::move(outcome));
   const std::string_view head = has_origin ? view_struct(prefix) : "";
-  if (call.write != nullptr)
-    return RpcMessage{concatenate_parts(head, view_struct(stamp), view_struct(*call.write_response)), {}};
+  if (call.write != nullptr) {
+    const std::string_view response = view_struct(*call.write_response);
+    return RpcMessage{concatenate_parts(head, view_struct(stamp), response.substr(0, kObjectPartSize),
+                                        response.substr(sizeof(ObjectFields))),
+                      {}};
+  }
   Buffer bytes = Buffer::allocate(head.size() + sizeof(stamp) + call.response->ByteSizeLong());
   char* position = bytes.mutable_data();
   for (const std::string_view part : {head, view_struct(stamp)}) position += part.copy(position, part.size());
@@ -140,8 +158,8 @@ Result<ResponseStamp> decode_forwarded_response(const Buffer& header, const Rang
   if (prefix.error_code != 0)
     return std::unexpected(Error{static_cast<ErrorCode>(prefix.error_code), std::string(bytes), prefix.error_detail});
   ResponseStamp stamp;
-  if (!take_struct(bytes, stamp) ||
-      !(call.write != nullptr ? take_struct(bytes, *call.write_response) : parse_message(bytes, *call.response))) {
+  if (!take_struct(bytes, stamp) || !(call.write != nullptr ? take_write_response(bytes, *call.write_response)
+                                                            : parse_message(bytes, *call.response))) {
     return make_decoding_error("forwarded response", header);
   }
   if (call.write == nullptr || !call.write_response->is_possible_replay) return stamp;

@@ -23,7 +23,8 @@ ObjectFields::ObjectFields(const pb::ObjectInfo& message)
       checksum(message.checksum()),
       md5(message.md5()),
       shares_modified_second(message.shares_modified_second()),
-      date_lag_s(message.date_lag_s()) {}
+      date_lag_s(message.date_lag_s()),
+      small_append_count(message.small_append_count()) {}
 
 void ObjectFields::fill_message(std::string_view attributes, pb::ObjectInfo& message) const {
   message.set_version(version);
@@ -36,6 +37,7 @@ void ObjectFields::fill_message(std::string_view attributes, pb::ObjectInfo& mes
   message.set_replaces_trip(replaces_trip);
   message.set_shares_modified_second(shares_modified_second);
   message.set_date_lag_s(date_lag_s);
+  message.set_small_append_count(small_append_count);
   if (checksum.has_algorithm()) checksum.fill_message(*message.mutable_checksum());
   if (!md5.empty()) message.mutable_md5()->assign(md5.view());
   if (!attributes.empty()) message.mutable_attributes()->assign(attributes);

@@ -76,6 +76,7 @@ struct ObjectFields {
   Md5Digest md5;
   bool shares_modified_second = false;
   uint32_t date_lag_s = 0;
+  uint64_t small_append_count = 0;  // Only the owner uses it, and a forwarded response omits it.
 };
 // NOLINTEND(google-explicit-constructor)
 

@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kEntriesPerSeek = 16;  // They take about the same time.
 constexpr Duration kIndexCheckInterval = 10ms;
+// Since the last query. Current counts cost about 1% of a thread, and a new scan of 19 million objects 6 s of it.
+constexpr Duration kBucketCountLifetime = 10min;
 // A client can repeat a write without end, so one that is not admitted causes reports only at these intervals.
 constexpr Duration kDeferralReportInterval = 20ms;
 constexpr Duration kRefusalReportInterval = 100ms;
@@ -43,8 +45,9 @@ WriteEstimate estimate_write(ObjectIndex& index, std::span<const LogWrite> write
     });
   }
   estimate.growth.object_bytes = std::max<int64_t>(total.get_data_bytes(), 0);
-  // The few bytes of a hold must not keep a trip from being closed.
-  estimate.growth.metadata_bytes = is_append ? 0 : std::max<int64_t>(total.metadata_bytes, 0);
+  // The few bytes of a hold must not keep an empty append from closing its trip.
+  if (!is_append || estimate.growth.object_bytes > 0)
+    estimate.growth.metadata_bytes = std::max<int64_t>(total.metadata_bytes, 0);
   return estimate;
 }
 
@@ -61,7 +64,7 @@ RangeQuotas::RangeQuotas(Runtime& runtime, Range& range, ReportCallback request_
 Task<> RangeQuotas::count_usage() {
   while (true) {
     if (uncounted_prefixes_.empty() && (!bucket_scan_ || bucket_scan_->is_complete())) {
-      co_await scan_added_.wait();
+      co_await wait_for_scan();
     } else if (!range_.get_index().has_exact_usage()) {
       co_await runtime_.sleep_for(kIndexCheckInterval);
     } else if (const Result<void> advanced = advance_scans(); advanced) {
@@ -70,6 +73,19 @@ Task<> RangeQuotas::count_usage() {
       log_warning("range={:016x} cannot count its usage: {}", range_.get_root().range_id(), advanced.error().message);
       co_await Condition().wait();
     }
+  }
+}
+
+// Requires: every scan is complete.
+Task<> RangeQuotas::wait_for_scan() {
+  if (!bucket_scan_) {
+    co_await scan_added_.wait();
+  } else if (runtime_.get_time() < bucket_expiration_time_) {
+    co_await scan_added_.wait_until(runtime_, bucket_expiration_time_);
+  } else {
+    ZS_PROBE("quota.bucket_counts_expired");
+    bucket_scan_.reset();
+    bucket_usages_.clear();
   }
 }
 
@@ -175,6 +191,7 @@ Task<Error> RangeQuotas::refuse_write(Runtime& runtime, PrefixPointer prefix, Re
 }
 
 const std::map<uint64_t, Usage>* RangeQuotas::count_buckets() {
+  bucket_expiration_time_ = runtime_.get_time() + kBucketCountLifetime;
   if (!bucket_scan_) {
     bucket_scan_.emplace(interval_);
     scan_added_.notify_all();

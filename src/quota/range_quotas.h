@@ -13,7 +13,7 @@
 
 namespace zonestore {
 
-// The usage and the quotas of one serving range. It counts nothing until a query or a quota needs that.
+// The usage and the quotas of one serving range. It counts only what a quota or a recent query needs.
 class RangeQuotas final : public QuotaGuard {
  public:
   // Asks for a report once this long has passed since the start of the previous one.
@@ -69,6 +69,7 @@ class RangeQuotas final : public QuotaGuard {
     bool is_for_metadata = false;
   };
 
+  Task<> wait_for_scan();
   Result<void> advance_scans();
   static Task<Error> refuse_write(Runtime& runtime, PrefixPointer prefix, RefusedWrite write,
                                   uint64_t awaited_sequence);
@@ -86,6 +87,7 @@ class RangeQuotas final : public QuotaGuard {
 
   std::optional<UsageScan> bucket_scan_;
   std::map<uint64_t, Usage> bucket_usages_;
+  TimePoint bucket_expiration_time_;  // Of those two.
   std::deque<PrefixPointer> uncounted_prefixes_;
   Condition scan_added_;
 

@@ -52,12 +52,11 @@ class AnswerSet {
   }
 
  private:
-  using Answers = std::map<std::string, Answer>;
+  using Answers = std::map<std::string, Answer, std::less<>>;
 
-  // Returns the answer that contains `key`, or else the first one after it.
   Answers::const_iterator seek_answer(const std::string& key) const {
-    const auto next = answers_.upper_bound(key);
-    return next != answers_.begin() && contains_key(std::prev(next)->second.interval(), key) ? std::prev(next) : next;
+    return seek_covering_entry(answers_, key,
+                               [&](const auto& entry) { return contains_key(entry.second.interval(), key); });
   }
 
   Answers answers_;

@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "policy/small_appends.h"
 #include "protocol/keys.h"
 
 namespace zonestore {
@@ -10,45 +11,54 @@ namespace {
 // Other keys hold the definitions of buckets, and system records.
 bool is_user_key(std::string_view key) { return key.size() > kBucketIdSize && get_bucket_id(key) != kCatalogBucketId; }
 
-int64_t get_metadata_bytes(std::string_view key, size_t value_size) {
+int64_t get_metadata_bytes(std::string_view key, size_t value_size, uint64_t small_append_count) {
   constexpr size_t kEntryBytes = 64;
-  return static_cast<int64_t>(kEntryBytes + key.size() + value_size);
+  return static_cast<int64_t>(kEntryBytes + key.size() + value_size +
+                              (small_append_count * estimate_append_overhead(key.size())));
 }
 
-Usage get_object_usage(std::string_view key, uint64_t size, std::string_view attributes) {
+// What the usage of an object depends on, besides its key.
+struct ObjectFootprint {
+  uint64_t size = 0;
+  uint64_t small_append_count = 0;
+  size_t attributes_size = 0;
+};
+
+ObjectFootprint get_footprint(const pb::ObjectInfo& object) {
+  return {object.size(), object.small_append_count(), object.attributes().size()};
+}
+
+Usage get_object_usage(std::string_view key, const ObjectFootprint& object) {
   return {.object_count = 1,
-          .object_bytes = static_cast<int64_t>(size),
-          .metadata_bytes = get_metadata_bytes(key, attributes.size())};
+          .object_bytes = static_cast<int64_t>(object.size),
+          .metadata_bytes = get_metadata_bytes(key, object.attributes_size, object.small_append_count)};
 }
 
 Usage get_upload_usage(std::string_view key, const pb::UploadInfo& upload) {
   if (upload.kind() == pb::UPLOAD_KIND_KEPT && upload.keep_reason() == pb::KEEP_REASON_RECENT_TRIP) return {};
   const auto size = static_cast<int64_t>(upload.size());
-  return {
-      .part_bytes = upload.kind() == pb::UPLOAD_KIND_PART ? size : 0,
-      .kept_bytes = static_cast<int64_t>(upload.kept_object().size()),
-      .reserved_bytes = upload.kind() == pb::UPLOAD_KIND_BODY ? size : 0,
-      .metadata_bytes = get_metadata_bytes(key, upload.attributes().size() + upload.kept_object().attributes().size())};
+  const ObjectFootprint kept = get_footprint(upload.kept_object());
+  return {.part_bytes = upload.kind() == pb::UPLOAD_KIND_PART ? size : 0,
+          .kept_bytes = static_cast<int64_t>(kept.size),
+          .reserved_bytes = upload.kind() == pb::UPLOAD_KIND_BODY ? size : 0,
+          .metadata_bytes =
+              get_metadata_bytes(key, upload.attributes().size() + kept.attributes_size, kept.small_append_count)};
 }
 
 Usage compute_object_change(ObjectIndex& index, const LogRecord& record) {
   const pb::LogRecord& message = record.get_message();
   const Result<KeyState> state = index.find_key(record.key);
   Usage change;
-  uint64_t size = 0;
-  std::string_view attributes;
+  ObjectFootprint object;
   if (state && state->object) {
-    size = state->object->size;
-    attributes = state->attributes;
-    change.add_usage(get_object_usage(record.key, size, attributes), -1);
+    object = {state->object->size, state->object->small_append_count, state->attributes.size()};
+    change.add_usage(get_object_usage(record.key, object), -1);
   }
-  if (record.updated_object) size = record.updated_object->size;
-  if (message.has_put_object()) {
-    size = message.put_object().size();
-    attributes = message.put_object().attributes();
-  }
-  if (message.has_set_attributes()) attributes = message.set_attributes();
-  if (!message.has_remove_object()) change.add_usage(get_object_usage(record.key, size, attributes));
+  if (record.updated_object)
+    object = {record.updated_object->size, record.updated_object->small_append_count, object.attributes_size};
+  if (message.has_put_object()) object = get_footprint(message.put_object());
+  if (message.has_set_attributes()) object.attributes_size = message.set_attributes().size();
+  if (!message.has_remove_object()) change.add_usage(get_object_usage(record.key, object));
   return change;
 }
 
@@ -141,7 +151,7 @@ Result<size_t> UsageScan::advance_scan(ObjectIndex& index, size_t max_entry_coun
   };
   if (phase_ == Phase::kObjects) {
     const auto visit_object = [&](std::string_view key, const pb::ObjectInfo& object) {
-      if (pass_entry(key) && is_user_key(key)) visit(key, get_object_usage(key, object.size(), object.attributes()));
+      if (pass_entry(key) && is_user_key(key)) visit(key, get_object_usage(key, get_footprint(object)));
       return !has_stopped;
     };
     ZS_TRY(index.scan_objects(remainder, visit_object, [&](std::string_view key) { return pass_entry(key); }));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <string>
@@ -20,13 +21,40 @@ struct PipelinedPut {
   KeyMark mark;
 };
 
+// The beginnings and commits of parts that released a key's lock before their commit. Those of different parts commute,
+// because none reads what another writes.
+class PipelinedParts {
+ public:
+  // `stream` is that of the part's staged body, or 0.
+  void add_write(uint64_t stream, uint64_t lsn, uint64_t committed_lsn) {
+    std::erase_if(writes_, [&](const Write& write) { return write.lsn <= committed_lsn; });
+    writes_.push_back({stream, lsn});
+  }
+  // Both return 0 if there is no such write.
+  uint64_t get_last_lsn() const { return writes_.empty() ? 0 : writes_.back().lsn; }
+  uint64_t find_last_lsn(uint64_t stream) const {
+    const auto write = std::ranges::find(writes_.rbegin(), writes_.rend(), stream, &Write::stream);
+    return stream == 0 || write == writes_.rend() ? 0 : write->lsn;
+  }
+
+ private:
+  struct Write {
+    uint64_t stream = 0;
+    uint64_t lsn = 0;
+  };
+
+  std::vector<Write> writes_;
+};
+
 // FIFO locks by key. A mutation holds its key's lock from validation until commit, so it is validated against
-// committed state alone. Only an unconditional PUT releases it earlier, and leaves a PipelinedPut for the next holder.
+// committed state alone. Only an unconditional PUT and a part release it earlier, and leave a record for the next
+// holder.
 class KeyLocks {
   struct Entry {
     Semaphore semaphore{1};
     size_t user_count = 0;
     PipelinedPut pipelined_put;
+    PipelinedParts pipelined_parts;
     std::string key;
   };
 
@@ -41,7 +69,7 @@ class KeyLocks {
   };
 
  public:
-  // Destruction unlocks the key. Without a permit, it only keeps the key's PipelinedPut.
+  // Destruction unlocks the key. Without a permit, it only keeps the key's PipelinedPut and PipelinedParts.
   struct Lock {
     std::unique_ptr<Entry, UserReleaser> user;
     Semaphore::Permit permit;
@@ -64,6 +92,7 @@ class KeyLocks {
     std::unique_ptr<Entry>& spare = spare_entries_.back();
     spare->key = key;
     spare->pipelined_put = {};
+    spare->pipelined_parts = {};
     const auto [position, is_new] = entries_.try_emplace(spare->key);
     if (is_new) {
       position->second = std::move(spare);

@@ -36,7 +36,7 @@ LogSegmentPool::SegmentList LogSegmentPool::list_segments() const {
 
 bool LogSegmentPool::is_healthy(const WritableSegment& segment) const {
   const auto is_suspected = [&](const pb::Replica& replica) { return services_.targets.is_suspected(replica); };
-  return !segment.is_slow && table_.get_state(segment.get_id()) != SegmentState::kFull &&
+  return !segment.is_slow && !segment.is_refused && table_.get_state(segment.get_id()) != SegmentState::kFull &&
          std::ranges::none_of(segment.segment.replicas(), is_suspected);
 }
 
@@ -84,16 +84,21 @@ std::shared_ptr<WritableSegment> LogSegmentPool::take_standby(pb::ZoneClass zone
   return segment;
 }
 
-std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_payload, AgeClass age_class) const {
+std::shared_ptr<WritableSegment> LogSegmentPool::select_segment(bool has_payload, AgeClass age_class,
+                                                                bool balances_load) const {
+  std::shared_ptr<WritableSegment> best;
   std::shared_ptr<WritableSegment> fallback;
   for (const auto& active : active_) {
     if ((has_payload && active->is_borrowed()) || !is_open(*active) || !is_healthy(*active)) continue;
     const bool is_same_age =
         age_class == AgeClass::kAny || active->age_class == AgeClass::kAny || active->age_class == age_class;
-    if (is_same_age && !active->is_borrowed()) return active;
+    if (is_same_age && !active->is_borrowed()) {
+      if (!balances_load) return active;
+      if (best == nullptr || active->pending_bytes < best->pending_bytes) best = active;
+    }
     if (fallback == nullptr) fallback = active;
   }
-  return fallback;
+  return best != nullptr ? best : fallback;
 }
 
 std::shared_ptr<WritableSegment> LogSegmentPool::select_barrier_segment() {
@@ -106,6 +111,14 @@ std::shared_ptr<WritableSegment> LogSegmentPool::select_barrier_segment() {
   }
   demand_changed_.notify_all();
   return fallback;
+}
+
+bool LogSegmentPool::try_mark_refused(WritableSegment& segment) {
+  constexpr ptrdiff_t kMaxRefusedCount = 16;
+  // A lower class must not hold zones while it waits for more.
+  segment.is_refused |= segment.zone_class == pb::ZONE_CLASS_DATA &&
+                        std::ranges::count_if(active_, &WritableSegment::is_refused) < kMaxRefusedCount;
+  return segment.is_refused;
 }
 
 void LogSegmentPool::mark_slow(WritableSegment& segment) {

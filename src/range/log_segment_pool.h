@@ -23,9 +23,11 @@ struct WritableSegment {
   uint64_t highest_lsn = 0;          // Among the records sent to it.
   uint64_t highest_durable_lsn = 0;  // Among the records of its successful rounds.
   size_t pending_round_count = 0;
+  uint64_t pending_bytes = 0;  // Of those rounds.
   TimePoint last_progress_time;
   TimePoint last_record_time;
-  bool is_slow = false;  // It passed the hedge delay, and is not used until its rounds have ended.
+  bool is_slow = false;     // It passed the hedge delay, and is not used until its rounds have ended.
+  bool is_refused = false;  // It is in SegmentState::kReserving, and a target has had no zone for it yet.
   AgeClass age_class = AgeClass::kAny;
   bool has_durable_payload = false;
 
@@ -71,11 +73,17 @@ class LogSegmentPool {
   // Whether an open segment is healthy.
   bool has_healthy_segment() const;
 
-  // Returns an open, healthy segment for a round that starts with such a record, or null.
-  std::shared_ptr<WritableSegment> select_segment(bool has_payload, AgeClass age_class) const;
+  // Returns an open, healthy segment for a round that starts with such a record, or null. It is the oldest, or with
+  // `balances_load` the one with the fewest pending bytes.
+  std::shared_ptr<WritableSegment> select_segment(bool has_payload, AgeClass age_class,
+                                                  bool balances_load = false) const;
   // Returns a segment for a round without records, or null. It is healthy if any is.
   std::shared_ptr<WritableSegment> select_barrier_segment();
 
+  // Returns whether the segment may keep its other reservations, and ask again for the zone that a target has refused.
+  // The log meanwhile reserves another standby. Where a target has about as many free zones as drives, most refusals
+  // end with GC's next resets, and replacing each refused standby would overload etcd (journal/zone-supply.md).
+  bool try_mark_refused(WritableSegment& segment);
   void mark_slow(WritableSegment& segment);
   // Retires the segment. The last one stays until there are new standbys, so that reads do not depend on etcd.
   void mark_full(WritableSegment& segment);

@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kMaxSpaceAge = 50ms;
 constexpr Duration kReservationTimeout = 2s;
+constexpr Duration kMaxRefusalRetryDelay = 320ms;
 constexpr Duration kMaxLookaheadDuration = 100ms;
 constexpr uint64_t kMaxIdleLookaheadBytes = uint64_t{32} << 20;
 // Other ranges' GC usually supplies a zone for a payload, which avoids an unknown outcome.
@@ -218,28 +219,46 @@ void LogSpace::end_loans() {
 }
 
 bool LogSpace::start_reservation(TaskScope& scope, pb::ZoneClass zone_class) {
-  if (!services_.targets.get_zones().can_place_segment(zone_class)) return false;
-  const std::shared_ptr<WritableSegment> segment = pool_.take_standby(zone_class);
-  if (segment != nullptr) scope.spawn(open_segment(segment));
+  const ZoneForecast& zones = services_.targets.get_zones();
+  const auto segment = zones.can_place_segment(zone_class) ? pool_.take_standby(zone_class) : nullptr;
+  if (segment != nullptr) {
+    scope.spawn(open_segment(segment));
+  } else if (!pool_.get_standbys().empty()) {
+    was_zone_refused_ =
+        std::ranges::any_of(pool_.get_standbys(), [&](const auto& standby) { return pool_.is_healthy(*standby); });
+  }
   return segment != nullptr;
 }
 
-// Any refusal or error retires the segment, which returns the other reservations.
+// An error retires the segment, which returns the other reservations. So does a refusal, unless it may be temporary.
 Task<> LogSpace::open_segment(std::shared_ptr<WritableSegment> segment) {
   TargetMonitor& targets = services_.targets;
   SegmentTable& table = state_.get_segment_table();
   std::vector<uint32_t> pending_target_ids;
   std::map<uint32_t, TimePoint> reply_times;  // By target id.
+  int missing_zone_count = segment->segment.replicas_size();
   Condition reply_arrived;
   const auto request_zone = [&](const pb::Replica* replica) -> Task<> {
     pb::ReserveZoneRequest request;
     *request.mutable_replica() = *replica;
     *request.mutable_zone() = targets.get_zones().make_zone_request(replica->target_id(), segment->zone_class);
-    const auto reply = co_await targets.call_target(replica->target_id(), kReserveZone, request, kReservationTimeout);
-    if (has_error(reply, ErrorCode::kFenced)) pool_.retire_fenced_standbys(*replica);
-    if (!reply) pool_.retire_segment(segment->get_id());
+    auto reply = co_await targets.call_target(replica->target_id(), kReserveZone, request, kReservationTimeout);
     std::erase(pending_target_ids, replica->target_id());
     reply_times[replica->target_id()] = services_.runtime.get_time();
+    for (Duration delay = kPollInterval;
+         has_error(reply, ErrorCode::kNoSpace) && delay <= kMaxRefusalRetryDelay && pool_.try_mark_refused(*segment);
+         delay *= 2) {
+      ZS_PROBE("log.reservation_retried");
+      demand_changed_.notify_all();
+      co_await services_.runtime.sleep_for(delay);
+      reply = co_await targets.call_target(replica->target_id(), kReserveZone, request, kReservationTimeout);
+    }
+    if (has_error(reply, ErrorCode::kFenced)) pool_.retire_fenced_standbys(*replica);
+    if (!reply) {
+      was_zone_refused_ = reply.error().code == ErrorCode::kNoSpace;
+      pool_.retire_segment(segment->get_id());
+    }
+    --missing_zone_count;
     reply_arrived.notify_all();
   };
   TaskScope scope;
@@ -258,7 +277,7 @@ Task<> LogSpace::open_segment(std::shared_ptr<WritableSegment> segment) {
     demand_changed_.notify_all();
   });
   const auto is_reserving = [&] { return table.get_state(segment->get_id()) == SegmentState::kReserving; };
-  while (is_reserving() && !pending_target_ids.empty()) co_await reply_arrived.wait();
+  while (is_reserving() && missing_zone_count > 0) co_await reply_arrived.wait();
   demand_changed_.notify_all();
   if (!is_reserving()) {
     ZS_PROBE("log.reservation_failed");
@@ -266,9 +285,11 @@ Task<> LogSpace::open_segment(std::shared_ptr<WritableSegment> segment) {
   }
   ZS_PROBE("log.zones_reserved");
   segment->relay_index = choose_relay_index(segment->segment, reply_times);
+  segment->is_refused = false;
   table.set_state(segment->get_id(), SegmentState::kOpen);
   block_size_ = std::max(block_size_, segment->segment.block_size());
   stall_start_time_.reset();
+  was_zone_refused_ = false;
   callbacks_.on_segment_opened();
 }
 
@@ -285,6 +306,7 @@ std::string LogSpace::get_stall_reason() const {
   if (!supplier_.get_shortage_reason().empty()) return supplier_.get_shortage_reason();
   // A controller of 0.3.0 compares this text, and the one that Range::make_report() puts in its place.
   if (lacks_overflow_zones()) return "fewer than three responsive failure domains have free zones";
+  if (awaits_zones()) return "the targets of its standby segments have no free zones";
   return "no three targets have stored the log's records";
 }
 

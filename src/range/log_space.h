@@ -57,6 +57,8 @@ class LogSpace final : public ReservedSpace {
   // How long writes have failed to get space for another reason than a full cluster.
   Duration get_stall_duration() const;
   std::string get_stall_reason() const;
+  // Returns whether a record or write waits for a segment, and the latest attempt to open one found no free zone.
+  bool awaits_zones() const { return was_zone_refused_ && (request_ || !waiters_.empty()); }
   // Returns whether the log must borrow a zone, and cannot.
   bool lacks_overflow_zones() const;
 
@@ -94,7 +96,8 @@ class LogSpace final : public ReservedSpace {
   std::list<Waiter> waiters_;
   std::optional<SegmentRequest> request_;
   std::optional<TimePoint> stall_start_time_;
-  uint32_t block_size_ = 512;  // The largest of any opened segment.
+  uint32_t block_size_ = 512;      // The largest of any opened segment.
+  bool was_zone_refused_ = false;  // By a target, or by the forecast of its reply.
   bool is_lookahead_due_ = false;
   bool is_additional_segment_due_ = false;
   Condition demand_changed_;

@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "policy/deleted_trips.h"
+#include "policy/small_appends.h"
 #include "protocol/keys.h"
 #include "protocol/object_attributes.h"
 #include "range/keep_rules.h"
@@ -372,6 +373,8 @@ class MutationPlanner {
     }
     object = current;
     object.size += length;
+    if (is_small_append(key_.size(), length) && is_feature_enabled(cluster_version_, Feature::kQuotas))
+      ++object.small_append_count;
     set_modification_time(object);
     object.is_appended = current.is_appended || length > 0;  // Closing alone keeps the ETag.
     object.append_stamp = append_stamp_;

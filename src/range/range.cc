@@ -322,11 +322,9 @@ pb::RangeReport Range::make_report() const {
   report.set_stalled_ms(stall_duration / 1ms);
   if (stall_duration > 250ms) report.set_stall_reason(parts_->log.get_stall_reason());
   report.set_coding_policy_version(parts_->checkpoint_store.get_coding_policy().version());
-  if (stall_duration > 250ms && parts_->log_space.lacks_overflow_zones()) {
-    const bool is_rewriting = parts_->compactor.is_rewriting_tables();
-    report.set_awaits_index(is_rewriting || !parts_->state.get_index().has_exact_usage());
-    if (is_rewriting) report.set_stall_reason("the index is being rewritten to free zones");
-  }
+  report.set_awaits_zones(parts_->log_space.awaits_zones());
+  if (stall_duration > 250ms && parts_->log_space.lacks_overflow_zones() && parts_->compactor.is_rewriting_tables())
+    report.set_stall_reason("the index is being rewritten to free zones");
   report.set_request_count(parts_->executor.get_request_count());
   report.set_written_bytes(parts_->executor.get_written_bytes());
   report.set_higher_key_share(parts_->key_sampler.compute_higher_key_share());
@@ -408,6 +406,8 @@ Task<Result<void>> Range::commit_moves(pb::Segment destination, std::vector<Chun
 Task<Result<void>> Range::commit_copies(pb::Segment destination, uint64_t bucket_generation,
                                         std::vector<ChunkMove> moves) {
   KeyLocks::Lock lock = co_await parts_->locks.lock_key(moves.front().chunk.key);
+  ZS_CO_TRY(
+      co_await parts_->log.wait_for_commit(lock.user->pipelined_parts.find_last_lsn(moves.front().chunk.id.stream)));
   const auto plan_record = [&] { return plan_staged_copies(parts_->state, destination, bucket_generation, moves); };
   ZS_CO_ASSIGN(LogWrite write, co_await parts_->state.read_index(plan_record));
   write.pin = parts_->allocator.pin_segment(destination.segment_id());

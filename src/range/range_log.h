@@ -124,6 +124,17 @@ class RangeLog {
     ReplicatedAppend append{log.services_.targets, segment->segment, *this};
   };
 
+  struct LatencyAverage {
+    void add_sample(Duration latency) {
+      deviation += (std::chrono::abs(latency - mean) - deviation) / 16;
+      mean += (latency - mean) / 16;
+    }
+    Duration get_upper_bound() const { return (2 * mean) + (4 * deviation); }
+
+    Duration mean{};
+    Duration deviation{};
+  };
+
   Entry* find_entry(uint64_t lsn) { return lsn <= committed_lsn_ ? nullptr : &entries_[lsn - committed_lsn_ - 1]; }
   Entry& add_entry(LogWrite& write, bool continues);
   void request_round(uint64_t payload_bytes);
@@ -142,7 +153,7 @@ class RangeLog {
   void resend_records(const WritableSegment& segment);
   TimePoint get_hedge_deadline(const Round& round) const;
   std::optional<TimePoint> get_hedge_deadline() const;
-  Duration get_hedge_delay() const;
+  Duration get_hedge_delay(const Round& round) const;
   void hedge_overdue_segments();
   bool waits_for_silent_target(const Round& round) const;
   void confirm_round(uint64_t round_id);
@@ -180,8 +191,8 @@ class RangeLog {
   Condition round_confirmed_;
 
   RoundPacer pacer_;
-  Duration mean_latency_{};
-  Duration latency_deviation_{};
+  LatencyAverage record_latency_;
+  LatencyAverage barrier_latency_;  // Of rounds without records.
   int consecutive_hedge_count_ = 0;
 };
 

@@ -1,5 +1,6 @@
 #include "range/range_operation.h"
 
+#include "base/metrics.h"
 #include "range/request_executor.h"
 
 namespace zonestore {
@@ -10,6 +11,11 @@ bool is_retryable(ErrorCode code) {
   return code == ErrorCode::kNotOwner || code == ErrorCode::kUnavailable || code == ErrorCode::kOverloaded ||
          code == ErrorCode::kUnknownOutcome || code == ErrorCode::kBucketClosed || code == ErrorCode::kFenced ||
          code == ErrorCode::kRecentlyChanged || code == ErrorCode::kPossiblyLate;
+}
+
+prometheus::Counter& get_stage_counter(const char* stage) {
+  return get_counter("zonestore_write_stage_seconds_total", "Time that payloads have spent at their owner, by stage.",
+                     {{"stage", stage}});
 }
 
 }  // namespace
@@ -46,8 +52,24 @@ void RangeOperation::release_lock_and_admission() {
   admission_ = {};
 }
 
+void RangeOperation::record_stage_durations() const {
+  thread_local auto& admission = get_stage_counter("admission");
+  thread_local auto& ordering = get_stage_counter("ordering");
+  thread_local auto& replication = get_stage_counter("replication");
+  thread_local auto& unlogged = get_stage_counter("unlogged");
+  const TimePoint now = executor_->runtime_.get_time();
+  if (last_lsn_ == 0) {
+    unlogged.Increment(to_seconds(now - start_time_));
+    return;
+  }
+  admission.Increment(to_seconds(admission_wait_));
+  ordering.Increment(to_seconds(submission_time_ - start_time_ - admission_wait_));
+  replication.Increment(to_seconds(now - submission_time_));
+}
+
 void RangeOperation::run_callback() {
   unlink();
+  if (executor_ != nullptr && payload_size_ > 0) record_stage_durations();
   if (last_lsn_ != 0) {
     status_ = executor_->log_.check_commit(last_lsn_);
     if (!executor_->log_.is_date_confirmed(last_lsn_)) call_.report_unconfirmed_date();

@@ -46,6 +46,7 @@ class RangeOperation : public ListHook {
   friend class RequestExecutor;
 
   void release_lock_and_admission();
+  void record_stage_durations() const;
   void run_callback();
 
   const RangeCall call_;
@@ -56,6 +57,7 @@ class RangeOperation : public ListHook {
   Waiter waiter_{.callback = Callback::bind_method<&RangeOperation::run_callback>(*this)};
   uint64_t last_lsn_ = 0;  // Of the records that it has submitted.
   TimePoint start_time_;
+  TimePoint submission_time_;      // Valid if last_lsn_ is not 0.
   TimePoint previous_queue_time_;  // No earlier mutation of the key has joined its queue later.
   Duration admission_wait_{};
   Result<void> status_;

@@ -66,6 +66,8 @@ class RequestExecutor {
   Task<Result<void>> wait_for_key_and_confirmation(RangeOperation& operation);
   // Returns the key's last pipelined PUT if it has not committed, or else null.
   const PipelinedPut* find_uncommitted_put(const RangeOperation& operation) const;
+  // Returns the LSN of the last pipelined part that the validation of `operation` must see, or 0.
+  uint64_t find_preceding_part(const RangeOperation& operation) const;
   uint64_t estimate_added_bytes(const pb::RangeRequest& request);
   KeepPolicy get_keep_policy(const RangeCall& call) const;
   LateRequestGuard::Request describe_request(const RangeOperation& operation) const;

@@ -106,7 +106,8 @@ Task<StandbySupplier::Batch> StandbySupplier::allocate_batch() {
     tasks.push_back(allocator_.allocate_standby({.zone_class = zone_class}));
   const size_t minimum_count = get_minimum_count();
   while (regular_count < minimum_count && regular_count + tasks.size() < 2 * minimum_count)
-    tasks.push_back(allocator_.allocate_standby({.zone_class = std::min(zone_class, kBatchZoneClass)}));
+    tasks.push_back(allocator_.allocate_standby({.zone_class = std::min(zone_class, kBatchZoneClass),
+                                                 .is_background = regular_count > 0 && !is_class_missing}));
   if (tasks.empty()) shortage_reason_.clear();
   for (Result<AllocatedSegment>& result : co_await when_all(std::move(tasks))) {
     if (result) {

@@ -20,7 +20,7 @@ constexpr int kConcurrentSegmentCount = 8;
 
 enum class CopyState : uint8_t {
   kUnknown,    // Its drive is not inspected, or may have lost it.
-  kAbsent,     // Its drive has reset it, or has rolled back to before its first record.
+  kAbsent,     // Its drive has reset it, or has rolled back to before its first record, detected or not.
   kDefective,  // Short or damaged.
   kIntact,
 };
@@ -80,7 +80,10 @@ Task<CopyState> inspect_copy(TargetMonitor& targets, const Inventory& inventory,
   // A report shows neither where a gap is, nor whether a missing replica was in a zone that became unreadable.
   if (is_reported) co_return co_await verify_record_list(targets, replica, segment);
   const auto summary = co_await fetch_replica_summary(targets, replica);
-  co_return summary && !summary->damaged() && !summary->torn_tail() ? CopyState::kAbsent : CopyState::kUnknown;
+  if (!summary) co_return CopyState::kUnknown;
+  // After a readmission, a drive sets `damaged` for every missing replica of an earlier boot, even if it has reset it.
+  const bool may_be_lost = (summary->damaged() || summary->torn_tail()) && !summary->rolled_back();
+  co_return may_be_lost ? CopyState::kUnknown : CopyState::kAbsent;
 }
 
 // Returns no value after an error or a change of the topology, which may allow the caller's recovery to proceed.
@@ -106,7 +109,8 @@ class CopySearch {
       : services_(services),
         segments_(segments),
         scrub_id_(scrub_id),
-        is_shallow_(scrub_id != 0 && services.is_scrub_shallow) {}
+        accepts_unread_pair_(scrub_id != 0 && !services.retaining_drive_ids.empty()),
+        is_shallow_(scrub_id != 0 && services.is_scrub_shallow && !accepts_unread_pair_) {}
 
   // Returns false if the topology changes.
   Task<bool> find_copies(const pb::RangeRoot& root) {
@@ -189,9 +193,23 @@ class CopySearch {
     co_return result;
   }
 
+  Task<bool> has_two_copies(const pb::Segment& segment) {
+    const RedundancyScheme scheme(segment);
+    RedundancyScheme::CopyCounter intact(scheme);
+    for (int index = 0; index < scheme.get_replica_count() && intact.get_copy_count() < 2; ++index) {
+      const pb::Replica& replica = segment.replicas(index);
+      if (!inventory_.entries.contains(replica.replica_id())) continue;
+      const CopyState state =
+          co_await inspect_copy(services_.targets, inventory_, replica, segment, /*ignores_damage=*/false);
+      if (state == CopyState::kIntact) intact.add_replica(replica.member_index());
+    }
+    co_return intact.get_copy_count() >= 2;
+  }
+
   // Returns kIntact if the intact replicas amount to a copy, or else kAbsent if any replica is, or else kDefective. A
   // release need not be logged, and a replica may outlast it, as a backing replica or because its reset was lost.
   Task<CopyState> find_copy(const pb::Segment& segment) {
+    if (accepts_unread_pair_ && co_await has_two_copies(segment)) co_return CopyState::kIntact;
     const RedundancyScheme scheme(segment);
     RedundancyScheme::CopyCounter intact(scheme);
     bool has_absent_replica = false;
@@ -210,6 +228,7 @@ class CopySearch {
   SegmentServices& services_;
   const SegmentMap& segments_;
   uint64_t scrub_id_;
+  bool accepts_unread_pair_;
   bool is_shallow_;
   Inventory inventory_;
   CopyVerifier::Assumptions assumptions_;
@@ -229,7 +248,8 @@ Task<> CopyVerifier::scrub_copies(pb::RangeRoot root, const SegmentMap& segments
   const uint64_t scrub_id = services_.scrub_id;
   const uint64_t topology_version = services_.view.get_topology_version();
   const auto is_present = [&](const pb::Replica& replica) {
-    return !is_deferred(replica) && is_readable(services_.view.get_replica_state(replica));
+    return !is_deferred(replica) && is_readable(services_.view.get_replica_state(replica)) &&
+           std::ranges::count(services_.retaining_drive_ids, replica.drive_id()) == 0;
   };
   SegmentMap under_replicated;
   for (const auto& [segment_id, segment] : segments) {

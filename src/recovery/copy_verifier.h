@@ -40,6 +40,7 @@ class CopyVerifier {
   // Like verify_copies() for the segments that lack a replica, but a copy counts only once its target has read every
   // record, and a release only if the range does not refer to the segment. An erasure requires this evidence.
   // A shallow scrub, which a readmission requires, reads no record and accepts a damaged copy of full length.
+  // A scrub for retaining drives also covers their segments, and reads a copy only if there are not two.
   // Does nothing unless needs_scrub(). It uses `segments` only before it first suspends.
   Task<> scrub_copies(pb::RangeRoot root, const SegmentMap& segments, Confirmation confirm_assumptions = {});
   // Has `replicas` read, and returns whether earlier calls had already done that. A summary that was fetched after

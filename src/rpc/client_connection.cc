@@ -107,7 +107,12 @@ Task<Result<void>> ClientConnection::read_replies(Stream& stream, FrameDecoder& 
     } else if (frame->type == FrameType::kReply || frame->type == FrameType::kError) {
       const uint64_t call_id = frame->call_id;
       if (drain_scope_.empty()) sender_.release_batches(call_id);
-      calls_.send_reply(call_id, parse_reply_frame(*std::move(frame)));
+      RpcCall* call = calls_.find_call(call_id);
+      if (call == nullptr) continue;
+      const bool has_payload = !frame->message.payload.empty();
+      call->set_reply(parse_reply_frame(*std::move(frame)));
+      // The caller verifies the payload before the input of other connections evicts it from the processor's cache.
+      if (has_payload) co_await WaiterHandoff(call->timer_.waiter);
     } else if (frame->type == FrameType::kExpired) {
       if (drain_scope_.empty()) sender_.release_batches(frame->call_id);
       RpcCall* call = calls_.find_call(frame->call_id);

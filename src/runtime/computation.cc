@@ -26,12 +26,18 @@ void lower_thread_priority() {
   std::ignore = nice(kNiceIncrement);
 }
 
+WorkerPool& get_pool() {
+  // It is never destroyed, so that the process can exit during a computation.
+  static auto& pool = *new WorkerPool(count_processors(), lower_thread_priority);
+  return pool;
+}
+
 }  // namespace
 
 Task<> run_computation(EventLoop& loop, std::move_only_function<void()> function) {
-  // It is never destroyed, so that the process can exit during a computation.
-  static auto& pool = *new WorkerPool(count_processors(), lower_thread_priority);
-  return pool.run_function(loop, std::move(function));
+  return get_pool().run_function(loop, std::move(function));
 }
+
+void start_computation(std::move_only_function<void()> function) { get_pool().post(std::move(function)); }
 
 }  // namespace zonestore

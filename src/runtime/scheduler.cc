@@ -12,6 +12,13 @@ void schedule_waiter(Waiter& waiter) {
   ready_queue.push_back(waiter);
 }
 
+void WaiterHandoff::await_suspend(std::coroutine_handle<> handle) {
+  second.callback = Callback(handle);
+  ready_queue.push_front(second);
+  first.unlink();
+  ready_queue.push_front(first);
+}
+
 void run_ready_tasks() {
   while (!ready_queue.empty()) {
     const Callback callback = ready_queue.front().callback;

@@ -41,6 +41,15 @@ struct Waiter : ListHook {
 // wakes a task is never reentered by it.
 void schedule_waiter(Waiter& waiter);
 
+// Awaiting it runs `ready_waiter` and then the awaiting coroutine, ahead of the rest of the ready queue.
+struct [[nodiscard]] WaiterHandoff : std::suspend_always {
+  explicit WaiterHandoff(Waiter& ready_waiter) : first(ready_waiter) {}
+  void await_suspend(std::coroutine_handle<> handle);
+
+  Waiter& first;
+  Waiter second;
+};
+
 // Runs the calling thread's ready waiters in FIFO order until none is ready.
 void run_ready_tasks();
 bool has_ready_tasks();

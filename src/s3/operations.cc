@@ -16,7 +16,7 @@ constexpr uint32_t kAnyAction = ~uint32_t{0};
 // The first match wins, so an operation with a selector header precedes the one without. Frequent ones come first.
 // NOLINTBEGIN(modernize-use-designated-initializers)
 constexpr auto kOperations = std::to_array<Operation>({
-    {"CopyObject", "PUT", kObject, "", kCopySourceHeader, kActionWrite, copy_object},
+    {"CopyObject", "PUT", kObject, "", kCopySourceHeader, kActionWrite, copy_object, WriteSource::kCopy},
     {"AppendObject", "PUT", kObject, "", kWriteOffsetHeader, kActionAppend | kActionWrite, append_object},
     {"PutObject", "PUT", kObject, "", "", kActionWrite, put_object},
     {"GetObject", "GET", kObject, "", "", kActionRead, get_object},
@@ -26,7 +26,7 @@ constexpr auto kOperations = std::to_array<Operation>({
     {"ListObjects", "GET", kListing, "", "", kActionList, list_objects},
     {"ListObjectVersions", "GET", kListing, "versions", "", kActionList, list_object_versions},
     {"DeleteObjects", "POST", kBucket, "delete", "", kActionDelete, delete_objects},
-    {"PostObject", "POST", kForm, "", "", kActionWrite, post_object},
+    {"PostObject", "POST", kForm, "", "", kActionWrite, post_object, WriteSource::kForm},
     {"GetObjectAttributes", "GET", kObject, "attributes", "", kActionRead, get_object_attributes},
     {"GetObjectTagging", "GET", kObject, "tagging", "", kActionRead, get_object_tagging},
     {"PutObjectTagging", "PUT", kObject, "tagging", "", kActionWrite, put_object_tagging},

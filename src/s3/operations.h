@@ -25,6 +25,7 @@ struct Operation {
   std::string_view selector_header;  // The header that selects it, if any.
   uint32_t actions;                  // Scoped credentials need one of these; with 0, an access key is required.
   Task<Result<void>> (*handler)(S3Request&);
+  WriteSource write_source = WriteSource::kClientBody;
 };
 
 // Errors: MethodNotAllowed, NotImplemented.

@@ -27,7 +27,11 @@ constexpr double kMaxWeightFactor = 2;
 constexpr double kLiveZonePrior = 16;
 // A range with fewer segments per triple of a layer uses only some of the targets.
 constexpr double kSegmentsPerAssignment = 96;
-constexpr double kMinAssignmentCount = 9;
+// Weights balance the targets only if each is in enough assigned triples of all ranges. Further triples would leave GC
+// fewer victims on each (journal/zone-supply.md).
+constexpr double kAssignmentsPerTarget = 8;
+constexpr double kMinAssignmentCount = 4;
+constexpr double kMaxBalancingAssignmentCount = 9;
 // Building a layer takes time in proportion to the square of the target count, so one call builds few.
 constexpr uint64_t kAssignmentLayerCount = 6;
 constexpr size_t kTargetPairsPerCall = 250'000;
@@ -372,10 +376,13 @@ void Placement::remove_recent_targets(Candidates& candidates, PlacementState& st
 Placement::Candidates Placement::choose_assigned_triple(const Candidates& candidates, PlacementState& state) {
   double zone_count = 0;
   for (const auto& [target_id, target] : view_.get_targets()) zone_count += target.total_zone_count;
-  const auto assignment_count = static_cast<size_t>(
-      std::max(kMinAssignmentCount, zone_count / kReplicaCount / range_count_ / kSegmentsPerAssignment));
+  const double filled_count = std::floor(zone_count / kReplicaCount / range_count_ / kSegmentsPerAssignment);
+  const auto target_count = static_cast<double>(members_.size());
   // A layer balances exactly, which is worth more triples.
-  if (members_.size() <= 5 * assignment_count) return {};
+  if (target_count <= 5 * std::max(kMaxBalancingAssignmentCount, filled_count)) return {};
+  const double balancing_count = std::round(kAssignmentsPerTarget * target_count / kReplicaCount / range_count_);
+  const auto assignment_count = static_cast<size_t>(
+      std::max(filled_count, std::clamp(balancing_count, kMinAssignmentCount, kMaxBalancingAssignmentCount)));
 
   // With the mean, an empty failure domain would make all other targets look too full.
   std::vector<double> surpluses(candidates.size());

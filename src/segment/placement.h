@@ -63,6 +63,8 @@ struct PlacementHint {
   std::optional<uint32_t> deferred_target_id;
   // If false, a preferred target that is full or avoided causes kNoSpace.
   bool allows_substitutes = true;
+  // No request waits for the segment, so a late target is suspected and replaced only after a longer delay.
+  bool is_background = false;
   // Asks for the members of a coded segment. The zone class and the avoided targets then apply strictly, and only a
   // preferred target may be below the floor of ZONE_CLASS_OVERFLOW.
   std::optional<pb::Coding> coding;

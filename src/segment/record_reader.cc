@@ -4,6 +4,7 @@
 #include <bit>
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
+#include <cmath>
 #include <list>
 #include <numeric>
 #include <ranges>
@@ -36,8 +37,8 @@ constexpr uint64_t kReadBytesPerHedgedByte = 10;
 constexpr Duration kUnbudgetedHedgeDelay = 1s;
 // A reconstruction's target may itself wait for a silent member before it asks another.
 constexpr int kReconstructionDelayFactor = 3;
-// A target that has more of a batch saves requests, which is worth this many times those bytes in load.
-constexpr int64_t kCoverageWeight = 8;
+// With this many bytes of this thread in flight, a target's cost is doubled.
+constexpr double kDoublingBytesInFlight = 1 << 20;
 constexpr int kMaxReplicaCount = 32;  // The width of RecordState::tried_replicas.
 
 }  // namespace
@@ -52,12 +53,15 @@ class RecordReader::BatchRead {
         payloads_(batch_.records.size()),
         remaining_count_(batch_.records.size()),
         unsent_indexes_(batch_.records.size()),
-        replica_rotation_(static_cast<int>(reader.runtime_.generate_random() % kReplicaCount)) {
+        seed_(reader.runtime_.generate_random()) {
     std::iota(unsent_indexes_.begin(), unsent_indexes_.end(), 0);
   }
 
   ~BatchRead() {
-    for (Request& request : requests_) finish_request(request);
+    for (Request& request : requests_) {
+      if (request.is_hedged && !request.is_finished) record_latency(request);
+      finish_request(request);
+    }
   }
 
   Task<Result<std::vector<BufferChain>>> read_all_records() {
@@ -95,6 +99,7 @@ class RecordReader::BatchRead {
     TimePoint start_time;
     boost::container::small_vector<Item, 16> items;
     uint64_t byte_count = 0;
+    double min_slowdown = 1;
     std::optional<uint32_t> decoded_segment_index;  // Set in a ReconstructRecords.
     uint64_t coded_byte_count = 0;                  // That data members supply.
     bool has_probed_alternatives = false;
@@ -108,11 +113,17 @@ class RecordReader::BatchRead {
     Request*& get_open_request(const RecordSource& source) {
       return source.needs_decoding ? open_reconstruction : open_read;
     }
+    // A target that has more of a batch saves requests.
+    double get_cost_per_byte() const {
+      return load_cost * (kDoublingBytesInFlight + static_cast<double>(*bytes_in_flight)) /
+             static_cast<double>(std::max<int64_t>(available_bytes, 1));
+    }
 
     Request* open_read = nullptr;
     Request* open_reconstruction = nullptr;
     int64_t available_bytes = 0;  // Of the records that it has and that no request includes yet.
     uint64_t* bytes_in_flight = nullptr;
+    double load_cost = 0;  // From TargetLoadModel::draw_cost().
     bool is_suspected = false;
     bool has_unanswered_probe = false;
   };
@@ -122,6 +133,7 @@ class RecordReader::BatchRead {
     TargetPlan& plan = plans[target_id];
     if (plan.bytes_in_flight == nullptr) {
       plan = {.bytes_in_flight = &reader_.bytes_in_flight_[target_id],
+              .load_cost = reader_.targets_.get_load_model().draw_cost(target_id, seed_),
               .is_suspected = reader_.targets_.is_suspected(target_id),
               .has_unanswered_probe = reader_.targets_.has_unanswered_probe(target_id)};
     }
@@ -197,14 +209,14 @@ class RecordReader::BatchRead {
   }
 
   // Returns the untried replica that is most likely to reply, and among those the one that needs no decoding
-  // and the fewest requests, and adds the least to the load.
+  // and the fewest requests, and has the lowest cost.
   std::optional<Item> choose_replica(uint32_t record_index, TargetPlans& plans) {
     const int replica_count =
         std::min(batch_.segments[batch_.records[record_index].segment_index].replicas_size(), kMaxReplicaCount);
     std::optional<Item> best;
-    std::tuple<bool, bool, bool, bool, bool, int64_t> best_cost;
-    for (int step = 0; step < replica_count; ++step) {
-      const Item item{record_index, (replica_rotation_ + step) % replica_count};
+    std::tuple<bool, bool, bool, bool, bool, double> best_cost;
+    for (int index = 0; index < replica_count; ++index) {
+      const Item item{record_index, index};
       if ((states_[record_index].tried_replicas & (1U << item.replica_index)) != 0) continue;
       const std::optional<RecordSource> source = find_source(item);
       if (!source) continue;
@@ -215,7 +227,7 @@ class RecordReader::BatchRead {
                             plan.has_unanswered_probe,
                             source->needs_decoding,
                             plan.get_open_request(*source) == nullptr,
-                            static_cast<int64_t>(*plan.bytes_in_flight) - (kCoverageWeight * plan.available_bytes)};
+                            plan.get_cost_per_byte()};
       if (!best || cost < best_cost) {
         best = item;
         best_cost = cost;
@@ -227,12 +239,13 @@ class RecordReader::BatchRead {
   // Marks the records of overdue requests as unsent, and returns the time at which the next request becomes overdue.
   TimePoint hedge_overdue_requests() {
     const TimePoint now = reader_.runtime_.get_time();
-    const Duration silence_timeout = std::max(batch_.is_background ? kBackgroundHedgeDelay : kSilenceTimeout,
-                                              kSilenceLatencyFactor * reader_.mean_latency_);
-    const Duration hedge_delay = std::max(silence_timeout, kHedgeLatencyFactor * reader_.mean_latency_);
     TimePoint next_time = now + kReadTimeout;
     for (Request& request : requests_) {
       if (request.is_finished || request.is_hedged) continue;
+      const Duration latency = std::chrono::duration_cast<Duration>(request.min_slowdown * reader_.mean_latency_);
+      const Duration silence_timeout =
+          std::max(batch_.is_background ? kBackgroundHedgeDelay : kSilenceTimeout, kSilenceLatencyFactor * latency);
+      const Duration hedge_delay = std::max(silence_timeout, kHedgeLatencyFactor * latency);
       const int delay_factor = request.decoded_segment_index ? kReconstructionDelayFactor : 1;
       const TimePoint silence_time =
           std::max(request.start_time, reader_.targets_.get_last_reply_time(request.target_id)) +
@@ -266,7 +279,17 @@ class RecordReader::BatchRead {
     }
   }
 
+  // It scales the hedge delay. If all replicas are overloaded, hedges multiply their load, and keep them overloaded.
+  double find_min_slowdown(const Request& request) const {
+    const pb::Segment& segment = batch_.segments[batch_.records[request.items.front().record_index].segment_index];
+    double slowdown = INFINITY;
+    for (const pb::Replica& replica : segment.replicas())
+      slowdown = std::min(slowdown, reader_.targets_.get_load_model().get_slowdown(replica.target_id()));
+    return std::max(1.0, slowdown);
+  }
+
   void start_request(Request& request) const {
+    request.min_slowdown = find_min_slowdown(request);
     request.call.set_callback(Callback::bind_method<&Request::handle_reply>(request));
     if (request.decoded_segment_index) {
       start_reconstruction(request, batch_.segments[*request.decoded_segment_index]);
@@ -298,6 +321,8 @@ class RecordReader::BatchRead {
     if (reply && !batch_.is_background && !request.decoded_segment_index) {
       reader_.mean_latency_ += (reader_.runtime_.get_time() - request.start_time - reader_.mean_latency_) / 32;
     }
+    // A reply without the records is fast on any target.
+    if (reply && reply->payload.size() == request.byte_count) record_latency(request);
     const Result<void> outcome =
         reply ? accept_reply(request, reply->message, std::move(reply->payload)) : std::unexpected(reply.error());
     if (!outcome) last_failure_ = fmt::format("target_id={}: {}", request.target_id, outcome.error().message);
@@ -308,6 +333,12 @@ class RecordReader::BatchRead {
       if (!state.is_complete) unsent_indexes_.push_back(item.record_index);
     }
     if (remaining_count_ == 0 || !unsent_indexes_.empty()) progress_.notify_all();
+  }
+
+  void record_latency(const Request& request) {
+    if (batch_.is_background || request.decoded_segment_index) return;
+    reader_.targets_.get_load_model().record_call(request.target_id, TargetLoadModel::CallKind::kRead,
+                                                  request.byte_count, reader_.runtime_.get_time() - request.start_time);
   }
 
   void finish_request(Request& request) {
@@ -424,7 +455,7 @@ class RecordReader::BatchRead {
   std::vector<BufferChain> payloads_;
   size_t remaining_count_;
   std::vector<uint32_t> unsent_indexes_;
-  int replica_rotation_;
+  uint64_t seed_;
   std::list<Request> requests_;
   std::map<uint32_t, size_t> pending_search_counts_;  // By segment index.
   std::string last_failure_;

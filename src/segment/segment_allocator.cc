@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kAllocationTimeout = 2s;
 constexpr size_t kMaxAttemptCount = 8;
+// A substitute for a busy target makes GC copy over the network, which makes further targets late.
+constexpr int kBackgroundHedgeFactor = 8;
 
 void add_replica(pb::Segment& segment, const pb::AllocateZoneResponse::Allocation& allocation) {
   segment.set_capacity_bytes(segment.capacity_bytes() == 0
@@ -85,7 +87,10 @@ Task<Result<AllocatedSegment>> SegmentAllocator::place_segment(pb::SegmentKind k
         for (const auto& [target_id, replica] : attempts.back().pending_replicas)
           services_.targets.suspect_target(target_id);
       }
-      hedge_time = runtime.get_time() + services_.targets.get_hedge_delay();
+      const Duration hedge_delay = services_.targets.get_hedge_delay();
+      hedge_time =
+          runtime.get_time() +
+          (hint.is_background ? std::min(kBackgroundHedgeFactor * hedge_delay, kAllocationTimeout / 2) : hedge_delay);
       const Result<TargetIds> target_ids = choose_targets(hint);
       if (!target_ids) {
         cause = target_ids.error().message;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "cluster/cluster_view.h"
 #include "runtime/runtime.h"
 #include "segment/placement.h"
@@ -17,6 +19,7 @@ struct SegmentServices {
   RecordReader& reader;
   uint64_t scrub_id = 0;  // See pb::Directives.
   bool is_scrub_shallow = false;
+  std::vector<uint64_t> retaining_drive_ids{};
 };
 
 }  // namespace zonestore

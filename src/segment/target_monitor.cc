@@ -1,6 +1,7 @@
 #include "segment/target_monitor.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 #include <set>
 #include <vector>
@@ -20,6 +21,14 @@ constexpr Duration kMinSilenceTimeout = 150ms;
 constexpr Duration kMaxSilenceTimeout = 2s;
 constexpr int kSilenceTimeoutFactor = 10;
 constexpr Duration kLatencyComparisonInterval = 50ms;
+constexpr Duration kMinHedgeDelay = 25ms;
+constexpr Duration kMaxHedgeDelay = 1s;
+// A thread thus has fewer than two false suspicions per second, until the delay is at its maximum. Each moves data to
+// other triples, which adds to the load that caused it. See journal/load-aware-choices.md.
+constexpr Duration kFalseSuspicionDecayTime = 10s;
+constexpr double kFalseSuspicionsPerDoubling = 2;
+constexpr double kToleratedFalseSuspicionCount = 4;  // A fault causes a few, and must not delay its own failover.
+constexpr double kMaxFalseSuspicionCount = 16;
 constexpr size_t kMaxSpaceRequestCount = 16;
 constexpr size_t kMaxSmallClusterTargetCount = 32;
 // Bounds a thread's mean request rate at any target count. The cluster map supplies the counts that are not recent.
@@ -39,6 +48,18 @@ void TargetMonitor::suspect_target(uint32_t target_id) {
   ZS_PROBE("target_monitor.target_suspected");
   ++suspected_count_;
   scope_.spawn(probe_target(target_id));
+}
+
+double TargetMonitor::get_false_suspicion_count() const {
+  return false_suspicion_count_ *
+         std::exp(-to_seconds(runtime_.get_time() - false_suspicion_time_) / to_seconds(kFalseSuspicionDecayTime));
+}
+
+Duration TargetMonitor::get_hedge_delay() const {
+  const double excess_count = std::max(0.0, get_false_suspicion_count() - kToleratedFalseSuspicionCount);
+  const double factor = std::exp2(excess_count / kFalseSuspicionsPerDoubling);
+  return std::min(std::max(4 * mean_round_trip_, std::chrono::duration_cast<Duration>(factor * kMinHedgeDelay)),
+                  kMaxHedgeDelay);
 }
 
 bool TargetMonitor::is_suspected(uint32_t target_id) const {
@@ -224,7 +245,13 @@ Task<> TargetMonitor::probe_target(uint32_t target_id) {
     // A lossy link passes this small request too. But if many targets are late, large probes would add to an overload.
     if (suspected_count_ <= kMaxEagerlyReportedCount) view_.report_unresponsive_peer(address);
     const auto reply = co_await call_target(target_id, kAllocateZone, make_probe_request(target_id), kProbeTimeout);
-    if (reply && !is_slow(target_id)) break;
+    if (reply && !is_slow(target_id)) {
+      if (delay == kFirstProbeDelay) {
+        false_suspicion_count_ = std::min(get_false_suspicion_count() + 1, kMaxFalseSuspicionCount);
+        false_suspicion_time_ = runtime_.get_time();
+      }
+      break;
+    }
     if (get_last_reply_time(target_id) < start_time) view_.report_unresponsive_peer(address);
   }
   --suspected_count_;

@@ -10,6 +10,7 @@
 #include "runtime/running_task.h"
 #include "segment/append_latency_model.h"
 #include "segment/relay_links.h"
+#include "segment/target_load_model.h"
 #include "segment/zone_forecast.h"
 
 namespace zonestore {
@@ -113,7 +114,8 @@ class TargetMonitor {
   }
 
   // How long a request without drive I/O waits before its caller suspects the target and tries others.
-  Duration get_hedge_delay() const { return std::clamp<Duration>(4 * mean_round_trip_, 25ms, 1s); }
+  // It grows while suspicions prove false, because the round trips to saturated targets are many times the mean.
+  Duration get_hedge_delay() const;
   // The target stays suspected until it answers a probe, and while it is slow.
   void suspect_target(uint32_t target_id);
   // Also true if the target is down in the view, or is not in it.
@@ -130,6 +132,7 @@ class TargetMonitor {
     return answered_call_time_ < time && runtime_.get_time() - time < kMaxLocalQueueDelay;
   }
   AppendLatencyModel& get_append_latency_model() { return append_latency_model_; }
+  TargetLoadModel& get_load_model() { return load_model_; }
   // Sends a probe in the background, unless the target is suspected, or has replied or been probed since `time`.
   void request_reply_since(uint32_t target_id, TimePoint time);
   // Weaker evidence of a failure than a suspicion: placement and the log ignore it.
@@ -182,6 +185,7 @@ class TargetMonitor {
     // One long pause must not raise the hedge delay for the next one.
     mean_round_trip_ += (std::min(duration, get_hedge_delay()) - mean_round_trip_) / 16;
   }
+  double get_false_suspicion_count() const;
   bool has_faster_alternatives(uint32_t target_id, uint32_t latency_ms) const;
   Result<void> check_responsiveness(const pb::Replica& replica, TimePoint start_time);
   Result<void> check_urgent_call(uint32_t target_id, TimePoint start_time);
@@ -196,9 +200,12 @@ class TargetMonitor {
   std::unordered_map<uint32_t, TargetState> states_;
   TimePoint answered_call_time_;  // The latest start of a call that has been answered.
   AppendLatencyModel append_latency_model_;
+  TargetLoadModel load_model_{runtime_};
   Duration mean_supervised_duration_{};
   Duration mean_round_trip_{};  // Of allocations and probes.
   size_t suspected_count_ = 0;
+  double false_suspicion_count_ = 0;  // At false_suspicion_time_. It decays.
+  TimePoint false_suspicion_time_;
   ZoneForecast zones_{view_, *this};
   RelayLinks relay_links_{runtime_, *this};
   TaskScope scope_;

@@ -11,6 +11,7 @@ Task<Result<ZoneReport>> fetch_zone_report(TargetMonitor& targets, uint32_t targ
     const std::set<uint64_t> drive_ids(page.healthy_drive_ids().begin(), page.healthy_drive_ids().end());
     if (is_first_page) report.healthy_drive_ids = drive_ids;
     std::erase_if(report.healthy_drive_ids, [&](uint64_t drive_id) { return !drive_ids.contains(drive_id); });
+    report.retains_old_replicas |= page.retains_old_replicas();
     for (auto& entry : *page.mutable_entries()) report.entries.push_back(std::move(entry));
     if (!page.has_next_replica_id()) co_return report;
     request.set_first_replica_id(page.next_replica_id());

@@ -11,6 +11,7 @@ namespace zonestore {
 struct ZoneReport {
   std::deque<pb::ReportZonesResponse::Entry> entries;
   std::set<uint64_t> healthy_drive_ids;  // The drives that every page was complete for.
+  bool retains_old_replicas = false;
 };
 
 // Returns all pages of a ReportZones request. `timeout` applies to each page.

@@ -1,7 +1,10 @@
 #include "target/drive_mounter.h"
 
 #include <algorithm>
+#include <memory>
+#include <optional>
 
+#include "base/log.h"
 #include "base/probe.h"
 #include "cluster/coordinator_keys.h"
 #include "cluster/target_list.h"
@@ -45,7 +48,12 @@ pb::DescribeDrivesResponse DriveMounter::describe_drives() const {
 
 Task<Result<void>> DriveMounter::mount_drives() {
   const Semaphore::Permit permit = co_await mutex_.acquire();
-  co_return co_await admit_all_drives(make_admission_context());
+  ZS_CO_TRY(co_await admit_all_drives(make_admission_context()));
+  // The status names drives by id, and an operator must find their disks.
+  for (const auto& store : stores_) {
+    if (store->get_drive_id() != 0) log_info("drive={} has drive_id={:016x}", store->get_name(), store->get_drive_id());
+  }
+  co_return {};
 }
 
 Task<bool> DriveMounter::can_continue_mounting() {
@@ -96,8 +104,7 @@ Task<Result<void>> DriveMounter::store_target_list(pb::TargetList list) {
     // If it is not written now, the drive's next superblock has it.
     update_target_list(*store->get_superblock_log().get_next_superblock().mutable_membership(), list);
     if (store->get_scheduler().get_stall_duration() > Duration::zero()) continue;
-    writes.push_back(
-        run_with_timeout(context_.runtime, context_.config.drive_timeout, write_superblock_with_retries(*store)));
+    writes.push_back(await_write(write_superblock_with_retries(*store)));
   }
   const std::vector<Result<void>> results = co_await when_all(std::move(writes));
   if (std::ranges::any_of(stores_, has_list)) co_return {};
@@ -126,8 +133,7 @@ Task<> DriveMounter::store_cluster_version(ClusterVersion version) {
     if (!lacks_version(store) || store->get_scheduler().get_stall_duration() > Duration::zero()) continue;
     if (!store->get_superblock_log().request_cluster_version(version)) continue;
     // After an error, the next call repeats the write.
-    std::ignore = co_await run_with_timeout(context_.runtime, context_.config.drive_timeout,
-                                            store->get_superblock_log().write_superblock());
+    std::ignore = co_await await_write(store->get_superblock_log().write_superblock());
   }
 }
 
@@ -160,6 +166,21 @@ Task<> DriveMounter::set_removed_drives(std::set<uint64_t> drive_ids) {
   state_.removed_drive_ids = std::move(drive_ids);
 }
 
+Task<Result<void>> DriveMounter::await_write(Task<Result<void>> write) {
+  struct Completion {
+    std::optional<Result<void>> result;
+    Condition ended;
+  };
+  const auto completion = std::make_shared<Completion>();
+  write_scope_.spawn([](Task<Result<void>> task, std::shared_ptr<Completion> output) -> Task<> {
+    output->result.emplace(co_await task);
+    output->ended.notify_all();
+  }(std::move(write), completion));
+  co_await completion->ended.wait_for(context_.runtime, context_.config.drive_timeout);
+  co_return completion->result.value_or(make_error(ErrorCode::kTimeout, "a superblock write exceeds drive_timeout={}s",
+                                                   to_seconds(context_.config.drive_timeout)));
+}
+
 Task<> DriveMounter::update_drive_lists(std::set<uint64_t> erased_ids, std::set<uint64_t> added_ids) {
   for (const auto& store : stores_) {
     if (!store->is_healthy()) continue;
@@ -169,8 +190,7 @@ Task<> DriveMounter::update_drive_lists(std::set<uint64_t> erased_ids, std::set<
     drives.erase(std::remove_if(drives.begin(), drives.end(), is_erased), drives.end());
     for (const uint64_t drive_id : added_ids) drives.Add()->set_drive_id(drive_id);
     // After an error, the drive's next superblock has the change.
-    std::ignore = co_await run_with_timeout(context_.runtime, context_.config.drive_timeout,
-                                            store->get_superblock_log().write_superblock());
+    std::ignore = co_await await_write(store->get_superblock_log().write_superblock());
   }
 }
 

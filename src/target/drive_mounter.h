@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "runtime/task_scope.h"
 #include "target/drive_admission.h"
 
 namespace zonestore {
@@ -52,6 +53,8 @@ class DriveMounter {
 
  private:
   AdmissionContext make_admission_context() { return {context_, coordinator_, node_, stores_, state_}; }
+  // Returns kTimeout after drive_timeout. `write` then continues, because DriveScheduler permits no cancellation.
+  Task<Result<void>> await_write(Task<Result<void>> write);
   // Requires: the caller holds `mutex_`.
   Task<> update_drive_lists(std::set<uint64_t> erased_ids, std::set<uint64_t> added_ids);
 
@@ -61,6 +64,7 @@ class DriveMounter {
   const DriveStores& stores_;
   MountState state_;
   Semaphore mutex_{1};
+  TaskScope write_scope_;
 };
 
 }  // namespace zonestore

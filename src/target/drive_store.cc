@@ -59,6 +59,7 @@ void DriveStore::mark_rolled_back(const std::map<ZoneId, pb::ZoneHeader>& replic
 void DriveStore::mark_displaced() {
   pb::Superblock& superblock = superblock_log_.get_next_superblock();
   superblock.set_is_rolled_back(true);
+  superblock.set_retains_old_replicas(true);
   superblock.set_unidentified_loss(pb::REPLICA_LOSS_DAMAGE);
 }
 
@@ -103,6 +104,7 @@ pb::DriveReport DriveStore::make_report() const {
   const Duration stall_duration = scheduler_.get_stall_duration();
   report.set_state(stall_duration >= context_.config.drive_timeout ? pb::DRIVE_STATE_FAILED : get_state());
   report.set_is_stalled(stall_duration > Duration::zero());
+  report.set_retains_old_replicas(retains_old_replicas());
   report.set_total_zone_count(get_total_zone_count());
   report.set_free_zone_count(get_free_zone_count());
   report.set_zone_capacity_bytes(get_geometry().zone_capacity_bytes);

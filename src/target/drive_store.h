@@ -59,6 +59,12 @@ class DriveStore {
   void mark_displaced();
   // Whether one of those marks applies to the replicas that the boot `boot_id` allocated.
   bool may_have_rolled_back(uint64_t boot_id) const;
+  // From either mark until end_retention(), the replicas of earlier boots must not be reset.
+  bool retains_old_replicas() const {
+    return is_healthy() && superblock_log_.get_next_superblock().retains_old_replicas();
+  }
+  // A later superblock write stores it. A restart before that only repeats the controller's check.
+  void end_retention() { superblock_log_.get_next_superblock().clear_retains_old_replicas(); }
   // Makes the drive healthy. The replicas of `replica_zones` are sealed, and are inspected in the background.
   Task<> start_serving(std::map<ZoneId, pb::ZoneHeader> replica_zones);
   // `state` is stale, foreign or withheld.

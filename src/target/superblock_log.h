@@ -23,6 +23,7 @@ class SuperblockLog {
   const pb::Superblock& get_superblock() const { return stored_; }
   // What the next write stores.
   pb::Superblock& get_next_superblock() { return next_; }
+  const pb::Superblock& get_next_superblock() const { return next_; }
   ClusterVersion get_cluster_version() const { return decode_cluster_version(stored_.membership().cluster_version()); }
   // Makes the next write store `version`, in a new zone whose header states it. Returns false, and changes nothing, if
   // the drive has no free zone.

@@ -3,6 +3,7 @@
 import os
 import re
 import socket
+import subprocess
 
 import pytest
 from support.process import BINARY, REPOSITORY_ROOT, run_command, run_failing_command
@@ -23,6 +24,22 @@ def test_sample_file_has_a_valid_value_for_every_flag(tmp_path):
     for role in ("controller", "gateway", "target"):
         flags = re.findall(r"--([\w-]+)", run_command(BINARY, role, "--help"))
         assert {flag.replace("-", "_") for flag in flags} - keys == {"config", "help"}
+
+
+@pytest.mark.parametrize(
+    ("role", "text", "missing_keys"),
+    [
+        ("controller", "", ["cluster_secret"]),
+        ("gateway", 'access_key_id = "admin"', ["cluster_secret, secret_access_key"]),
+        ("target", 'cluster_secret = "sixteen-characters"', ["failure_domain, drives"]),
+        ("controller", 'cluster_secret = "sixteen-characters"', []),
+    ],
+)
+def test_check_config_warns_about_missing_required_keys(tmp_path, role, text, missing_keys):
+    path = tmp_path / "incomplete.toml"
+    path.write_text(text)
+    result = subprocess.run([BINARY, "check-config", path, "--role", role], capture_output=True, text=True, check=True)
+    assert re.findall(rf"warning: a {role} does not start .* sets (.*)", result.stderr) == missing_keys
 
 
 def test_byte_order_mark_and_crlf_are_accepted(tmp_path):

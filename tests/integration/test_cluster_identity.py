@@ -17,6 +17,7 @@ from support.stored_cluster import (
     replace_directory_name,
     run_on_fixed_ports,
 )
+from support.stored_features import check_features
 
 SHAPE = {"gateways": 1, "targets": 3, "drives": 1, "drive_size": "32MiB", "zone_size": "512KiB"}
 
@@ -98,8 +99,11 @@ def test_stored_cluster_can_be_rebuilt(archive_path, is_lost_before_upgrade, tmp
         digests = {
             key: hashlib.sha256(read_object(client, BUCKET, key)).hexdigest() for key in list_keys(client, BUCKET)
         }
-        assert digests == json.loads((tmp_path / "manifest.json").read_text())["digests"]
+        manifest = json.loads((tmp_path / "manifest.json").read_text())
+        assert digests == manifest["digests"]
         wait_until_healthy(cluster)
+        if "features" in manifest:
+            check_features(cluster, manifest["features"])
 
 
 def test_targets_that_awaited_init_are_complete(start_cluster):

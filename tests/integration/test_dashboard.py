@@ -90,3 +90,21 @@ def test_bytes_are_counted_by_bucket(start_cluster):
         client.create_bucket(Bucket=f"bucket-{index}")
         client.put_object(Bucket=f"bucket-{index}", Key="key", Body=b"x")
     assert read_counters("_other") == [2, 0]
+
+
+def test_time_of_a_write_is_counted_by_stage(start_cluster):
+    cluster = start_cluster(**(SMALL_SHAPE | {"gateways": 1}))
+    client = connect_client(cluster)
+    client.create_bucket(Bucket="trips")
+    for offset in range(20):
+        append_object(client, "trips", "trip", offset, b"x")
+
+    def read_stage(**labels):
+        return cluster.sum_metric("gateway-0", "zonestore_write_stage_seconds_total", **labels)
+
+    assert read_stage(stage="replication") > 0
+    assert read_stage(stage="unlogged") == 0
+    with expect_error(400, "InvalidWriteOffset"):
+        append_object(client, "trips", "trip", 30, b"x")
+    assert read_stage(stage="unlogged") > 0
+    assert read_stage() <= cluster.sum_metric("gateway-0", "zonestore_s3_request_seconds_sum")

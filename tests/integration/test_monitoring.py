@@ -42,6 +42,8 @@ def test_status_page_follows_load_and_failures(start_cluster, browser):
     with run_fleet_load(cluster, LOAD_ARGUMENTS):
         wait_for_text(browser, "operations", r"AppendObject [1-9][\d,.]* [\d,.]+ ms [\d,.]+ ms")
         wait_for_text(browser, "summary", r"[1-9][\d.]* zones reset/s")
+        assert get_text(browser, "buckets") == ""
+        browser.find_element("id", "count-usage").click()
         wait_for_text(browser, "buckets", r"\n[\w-]+ [1-9][\d,]* [1-9][\d,.]* MiB 0 B 0 B")
         wait_for_text(browser, "ranges", r"serving gateway-\d")
     assert len(re.findall(r"target-\d up \d+\.\d+\.\d+ domain-\d .* 2 healthy", get_text(browser, "targets"))) == 6
@@ -92,7 +94,8 @@ def test_each_alert_fires_on_its_fault_only():
 
 def test_alerts_and_documentation_name_existing_metrics():
     source = "".join(path.read_text() for path in REPOSITORY_ROOT.glob("src/**/*.cc"))
-    text = RULES_PATH.read_text() + (REPOSITORY_ROOT / "docs/monitoring.md").read_text()
+    pages = [REPOSITORY_ROOT / "docs" / name for name in ("monitoring.md", "troubleshooting.md")]
+    text = "".join(path.read_text() for path in (RULES_PATH, *pages))
     names = {name.removesuffix("_bucket") for name in re.findall(r"zonestore_\w+", text)}
     assert names
     assert [name for name in names if not re.search(rf"{name}\b", source)] == []

@@ -58,6 +58,14 @@ def check_writes_wait_for_disks(cluster):
     assert read_object(connect_client(cluster), BUCKET, "before") == CONTENT
 
 
+def test_target_logs_the_id_of_each_drive_path(cluster):
+    (status,) = (node for node in cluster.get_status()["nodes"] if node["name"] == "target-0")
+    paths = sorted(Path(cluster.get_node("target-0")["data_directory"]).glob("drive*"))
+    log = (cluster.directory / "logs/target-0.log").read_text()
+    expected = [(str(path), drive["id"]) for path, drive in zip(paths, status["drives"], strict=True)]
+    assert re.findall(r"drive=(\S+) has drive_id=(\w+)", log) == expected
+
+
 def test_three_unmounted_targets_acknowledge_no_write(cluster):
     check_writes_wait_for_disks(cluster)
 

@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from support.faults import crash_nodes
 from support.full_cluster import SHAPE, connect_without_retries, fill_cluster_completely
-from support.known_issues import expect_failure
 from support.operations import SMALL_SHAPE, connect_client
 from support.process import BINARY, run_failing_command
 from support.raw_http import RawClient
@@ -118,7 +117,6 @@ def test_concurrent_writers_exceed_the_quota_by_at_most_one_allowance_per_range(
     assert get_usage(shared_cluster, bucket, "a/") == (written_bytes, 8)
 
 
-@expect_failure(pytest.fail.Exception, "tiny-appends-evade-a-quota")
 def test_tiny_appends_cannot_grow_without_limit(shared_cluster, s3, bucket):
     """1,000 appends take 2.3 MB per copy. The quota permits 2,000 bytes, and 1 MiB of metadata."""
     set_quota(shared_cluster, bucket, "a/", 2000)
@@ -126,6 +124,36 @@ def test_tiny_appends_cannot_grow_without_limit(shared_cluster, s3, bucket):
     with expect_refusal():
         for offset in range(1000):
             append_object(s3, bucket, key, offset, b"x")
+
+
+def test_small_appends_count_across_restarts_and_while_their_object_is_kept(start_cluster):
+    cluster = start_cluster(**SHAPE)
+    s3, bucket, key = connect_client(cluster), "trips", "a/" + "k" * 1022
+    s3.create_bucket(Bucket=bucket)
+    cluster.run_command("bucket", "set", bucket, "--keep-deleted", "1d")
+
+    def get_metadata_bytes():
+        return cluster.run_json_command("usage", bucket)["metadata_bytes"]
+
+    append_object(s3, bucket, key, 0, b"x")
+    entry_bytes = get_metadata_bytes()
+    append_object(s3, bucket, key, 1, bytes(64 * KIB))
+    assert get_metadata_bytes() == entry_bytes
+    for index in range(10):
+        append_object(s3, bucket, key, 1 + 64 * KIB + index, b"x")
+    expected_bytes = entry_bytes + 10 * 2320
+    assert get_metadata_bytes() == expected_bytes
+    cluster.stop()
+    cluster.start()
+    assert get_metadata_bytes() == expected_bytes
+
+    s3.delete_object(Bucket=bucket, Key=key)
+    assert get_metadata_bytes() == expected_bytes
+    cluster.run_command("deleted", "restore", bucket, key)
+    assert get_metadata_bytes() >= expected_bytes
+    s3.delete_object(Bucket=bucket, Key=key)
+    cluster.run_command("deleted", "purge", bucket, key)
+    assert get_metadata_bytes() == 0
 
 
 def test_empty_objects_uploads_and_tags_cannot_grow_without_limit(start_cluster):

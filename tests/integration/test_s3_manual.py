@@ -6,6 +6,7 @@ import json
 import os
 import re
 import secrets
+import sys
 
 import pytest
 import requests
@@ -13,7 +14,7 @@ from support.operations import SMALL_SHAPE, connect_client
 from support.ports import reserve_port_block
 from support.process import BINARY, REPOSITORY_ROOT, run_command, run_daemon, wait_until
 from support.proxy import start_proxy
-from support.s3 import append_object, create_client, expect_error, list_keys, read_object
+from support.s3 import append_object, create_client, expect_error, list_keys, make_client_environment, read_object
 
 
 def is_gateway_reached(proxy_url):
@@ -74,6 +75,18 @@ def test_deployment_page_gives_an_encrypted_cluster(tmp_path):
         ):
             with start_proxy(proxy, tmp_path, endpoints, tmp_path / authority / "ca.crt") as (url, _):
                 assert is_gateway_reached(url) == is_trusted, proxy
+
+
+def test_examples_of_the_clients_page_close_and_follow_a_trip(start_cluster):
+    pytest.importorskip("boto3", minversion="1.36")  # Debian's boto3 lacks WriteOffsetBytes.
+    cluster = start_cluster(**SMALL_SHAPE)
+    blocks = re.findall(r"```python\n(.*?)```", (REPOSITORY_ROOT / "docs/clients.md").read_text(), re.DOTALL)
+    setup = "import boto3, botocore.config; s3 = boto3.client('s3'); s3.create_bucket(Bucket='trips')"
+    program = "\n".join([setup, "first, second = b'a', b'b'", *blocks, "print(url)"])
+    environment = make_client_environment(cluster.endpoints[0], cluster.credentials)
+    response = requests.get(run_command(sys.executable, "-c", program, environment=environment).strip(), timeout=60)
+    assert response.headers["Transfer-Encoding"] == "chunked"
+    assert response.content == b"ab"  # The body of a followed trip ends only once the trip is closed.
 
 
 def test_conditional_move_loses_no_append(s3, bucket):

@@ -18,6 +18,9 @@ from support.stored_cluster import (
     describe_bucket,
     open_stored_cluster,
 )
+from support.stored_features import check_features
+
+VERSION_1_RELEASES = ("0.1.", "0.2.", "0.3.")
 
 
 def migrate_etag(key, etag, size):
@@ -38,6 +41,9 @@ def run_cluster_up(cluster):
 def test_stored_cluster_is_readable_and_writable_before_and_after_finalization(archive_path, tmp_path):
     with open_stored_cluster(archive_path, tmp_path) as cluster:
         manifest = json.loads((tmp_path / "manifest.json").read_text())
+        is_finalized = not archive_path.name.startswith(VERSION_1_RELEASES)
+        if is_finalized:
+            check_features(cluster, manifest["features"])
         client = connect_client(cluster)
         digests = {
             key: hashlib.sha256(read_object(client, BUCKET, key)).hexdigest() for key in list_keys(client, BUCKET)
@@ -65,10 +71,10 @@ def test_stored_cluster_is_readable_and_writable_before_and_after_finalization(a
         client.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]})
         assert read_object(client, BUCKET, UPLOAD_KEY) == b"staged part"
 
-        assert cluster.get_status()["cluster_version"] == 1
+        assert cluster.get_status()["cluster_version"] == (2 if is_finalized else 1)
         contents = {key: read_object(client, BUCKET, key) for key in list_keys(client, BUCKET)}
         description = describe_bucket(client)
-        assert "zonestore upgrade finalize" in run_cluster_up(cluster)
+        assert ("zonestore upgrade finalize" in run_cluster_up(cluster)) != is_finalized
         cluster.run_command("upgrade", "finalize")
         append_object(vehicle, BUCKET, OPEN_TRIP, len(contents[OPEN_TRIP]), b"finalized")
         contents[OPEN_TRIP] += b"finalized"
@@ -78,6 +84,8 @@ def test_stored_cluster_is_readable_and_writable_before_and_after_finalization(a
         assert cluster.get_status()["cluster_version"] == 2
         assert {key: read_object(client, BUCKET, key) for key in list_keys(client, BUCKET)} == contents
         assert describe_bucket(client) == description
+        if is_finalized:
+            return
         # Version 0.2.0 did not record a second change within an object's second, so its date proves nothing.
         for key in manifest["bucket"]["objects"]:
             date = client.head_object(Bucket=BUCKET, Key=key)["LastModified"]

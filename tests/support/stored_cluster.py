@@ -16,9 +16,11 @@ from support.operations import connect_client
 from support.ports import try_reserve_port_block
 from support.process import BINARY, REPOSITORY_ROOT, run_command, wait_until
 from support.s3 import ISOLATION_VARIABLES, KIB, MIB, append_object, list_keys
+from support.stored_features import FeatureWriter
 
 ARCHIVE_DIRECTORY = REPOSITORY_ROOT / "tests/fixtures/stored_clusters"
 SHAPE = {"gateways": 2, "targets": 3, "drives": 1, "drive_size": "96MiB", "zone_size": "1MiB"}
+ARCHIVE_SHAPE = SHAPE | {"targets": 6, "drive_size": "48MiB"}  # The narrowest code needs six failure domains.
 BASE_PORT = 16800  # Fixed, because etcd's data names the addresses of the nodes.
 DIRECTORY_PLACEHOLDER = "@DIRECTORY@"
 BUCKET = "trips"
@@ -153,8 +155,12 @@ def archive_cluster(cluster: Cluster, archive_path: Path) -> None:
 
 def write_archive() -> Path:
     archive_path = ARCHIVE_DIRECTORY / f"{run_command(BINARY, '--version').split()[1]}.tar.xz"
-    with tempfile.TemporaryDirectory() as name, run_on_fixed_ports(Path(name), **SHAPE) as cluster:
-        (cluster.directory / "manifest.json").write_text(json.dumps(populate_cluster(cluster)))
+    with tempfile.TemporaryDirectory() as name, run_on_fixed_ports(Path(name), **ARCHIVE_SHAPE) as cluster:
+        feature_writer = FeatureWriter(cluster)
+        feature_writer.write_checkpoint_state()
+        manifest = populate_cluster(cluster)
+        manifest["features"] = feature_writer.write_tail_state()
+        (cluster.directory / "manifest.json").write_text(json.dumps(manifest))
         archive_cluster(cluster, archive_path)
     return archive_path
 

@@ -41,11 +41,11 @@ class Receiver(ThreadingHTTPServer):
 
     request_queue_size = 128
 
-    def __init__(self) -> None:
-        super().__init__(("127.0.0.1", 0), RequestHandler)
+    def __init__(self, port: int = 0, secret: str = "") -> None:
+        super().__init__(("127.0.0.1", port), RequestHandler)
         self.name = f"hook-{uuid.uuid4().hex}"
         self.url = f"http://127.0.0.1:{self.server_port}/events?source=test"
-        self.secret = ""
+        self.secret = secret
         self.status = HTTPStatus.OK
         self.raw_response = b""  # If it is set, it replaces that of status 200.
         self.records: list[JsonObject] = []

@@ -9,7 +9,8 @@
 
 namespace zonestore::bench {
 
-enum class Routing : uint8_t { kRandom, kOwner };
+// kKeepAlive reuses any idle connection, as an SDK behind DNS round robin does. Faster gateways then get more requests.
+enum class Routing : uint8_t { kRandom, kOwner, kKeepAlive };
 
 struct ClientOptions {
   std::vector<HttpEndpoint> endpoints;

@@ -26,6 +26,12 @@ size_t LoadBalancer::add_endpoint(HttpEndpoint endpoint) {
 }
 
 Connection LoadBalancer::acquire_connection(std::optional<size_t> preferred_index) {
+  if (!preferred_index && options_.routing == Routing::kKeepAlive) {
+    const auto idle = std::ranges::find_if(endpoints_, [](const EndpointState& endpoint) {
+      return endpoint.is_healthy && !endpoint.idle_connections.empty();
+    });
+    if (idle != endpoints_.end()) preferred_index = idle - endpoints_.begin();
+  }
   const size_t index = select_endpoint(preferred_index);
   auto& idle_connections = endpoints_[index].idle_connections;
   if (idle_connections.empty()) return create_connection(index);

@@ -6,6 +6,7 @@ A seed counts only if its violation matches the patch's `Expected:` pattern and 
 
 import argparse
 import os
+import queue
 import re
 import shutil
 import subprocess
@@ -41,15 +42,21 @@ def apply_patch(bug: PlantedBug, source_directory: Path, *options: str) -> None:
         sys.exit(f"{bug.patch_path} no longer applies: update its '-' and '+' lines to match the source")
 
 
+class BuildError(Exception):
+    """The argument is the output of the failed command."""
+
+
 def build_simulator(source_directory: Path, job_count: int, cmake_options: list[str]) -> Path:
     # With these settings, ccache shares object files between the copies.
     environment = os.environ | {"CCACHE_BASEDIR": str(source_directory), "CCACHE_NOHASHDIR": "1"}
     configure_arguments = ["-S.", "-DZONESTORE_PROFILE=off", *cmake_options]
-    for arguments in (configure_arguments, ["--build", "--target=zonestore_simulator", f"--parallel={job_count}"]):
+    build_arguments = ["--build", "--target=zonestore_simulator", f"--parallel={job_count}"]
+    is_configured = (source_directory / "build").exists()
+    for arguments in [build_arguments] if is_configured else [configure_arguments, build_arguments]:
         command = ["cmake", *arguments, "--preset=release"]
         result = subprocess.run(command, cwd=source_directory, env=environment, capture_output=True, text=True)
         if result.returncode != 0:
-            sys.exit(f"the build of {source_directory.name} failed:\n{result.stdout}{result.stderr}")
+            raise BuildError(re.sub(r"(?m)^\[\d+/\d+\] .*\n", "", result.stdout) + result.stderr)
     return source_directory / "build/release/bin/zonestore_simulator"
 
 
@@ -73,15 +80,26 @@ def detect_bugs(bugs: list[PlantedBug], scratch_directory: Path, arguments: argp
     ignore_outputs = shutil.ignore_patterns("build", ".git", "node_modules")
     unpatched_source = shutil.copytree(REPOSITORY, scratch_directory / "unpatched", ignore=ignore_outputs)
     unpatched = build_simulator(unpatched_source, arguments.jobs, arguments.cmake_option)
+    # Each job reuses its copy, so only its first build is a full one.
+    idle_copies: queue.SimpleQueue[Path] = queue.SimpleQueue()
+    for index in range(min(arguments.jobs, len(bugs))):
+        idle_copies.put(shutil.copytree(unpatched_source, scratch_directory / f"job-{index}", ignore=ignore_outputs))
 
     def detect_bug(bug: PlantedBug) -> bool:
         name = bug.patch_path.stem
-        source_directory = shutil.copytree(unpatched_source, scratch_directory / name, ignore=ignore_outputs)
+        source_directory = idle_copies.get()
         apply_patch(bug, source_directory)
-        patched = build_simulator(source_directory, 1, arguments.cmake_option)
-        detection = find_detecting_seed(bug, patched, unpatched, arguments.seed_limit)
-        shutil.rmtree(source_directory)
-        seed, violation = detection or ("-", "NOT DETECTED")
+        try:
+            patched = build_simulator(source_directory, 1, arguments.cmake_option)
+            detection, failure = find_detecting_seed(bug, patched, unpatched, arguments.seed_limit), "NOT DETECTED"
+        except BuildError as error:
+            print(error, file=sys.stderr)
+            detection, failure = None, "DOES NOT COMPILE"
+        # `patch --reverse` could restore the lines at another match, because the hunks have no context.
+        for path in re.findall(r"^\+\+\+ b/(\S+)", bug.patch_path.read_text(), re.MULTILINE):
+            shutil.copyfile(unpatched_source / path, source_directory / path)
+        idle_copies.put(source_directory)
+        seed, violation = detection or ("-", failure)
         print(f"{name:<30} {' '.join(bug.simulator_options):<12} {seed:>5}  {violation:.100}\n", end="", flush=True)
         return detection is not None
 

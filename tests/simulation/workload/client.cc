@@ -17,7 +17,7 @@ std::string get_listed_name(const ListQuery& query, const std::string& key) {
 struct SimulatedCaller final : Caller {
   TimePoint get_arrival_time() const override { return arrival_time; }
   bool is_abandoned() const override {
-    return is_closed && (process == nullptr || process->get_time() >= min_close_time);
+    return is_closed && (process == nullptr || process->get_time() >= min_close_time || is_close_prompt());
   }
   RequestTiming* get_timing() const override { return timing ? &*timing : nullptr; }
   uint64_t get_credential_hash() const override { return credential_hash; }
@@ -28,14 +28,33 @@ struct SimulatedCaller final : Caller {
   // These are set when a late request arrives.
   const Process* process = nullptr;
   TimePoint min_close_time;
+  std::function<bool()> is_close_prompt;  // While it returns true, `min_close_time` does not apply.
   mutable std::optional<RequestTiming> timing;
 };
+
+// The function returns whether an owner of cluster version 1 has lost its range since this call. The next owner does
+// not know of its deletions, so it cannot recognize a request whose delay is hidden. See range/unmarked_changes.h.
+std::function<bool()> watch_unmarked_ranges(const SimulatedCluster& cluster) {
+  std::vector<pb::RangeRoot> roots = cluster.read_roots();
+  std::erase_if(roots, [](const pb::RangeRoot& root) {
+    return is_feature_enabled(decode_cluster_version(root.cluster_version()), Feature::kKeyMarks);
+  });
+  return [&cluster, roots = std::move(roots)] {
+    std::map<uint64_t, uint64_t> epochs;
+    for (const pb::RangeRoot& root : cluster.read_roots()) epochs[root.range_id()] = root.epoch();
+    return std::ranges::any_of(roots,
+                               [&](const pb::RangeRoot& root) { return epochs[root.range_id()] != root.epoch(); });
+  };
+}
 
 // `caller` learns of the request only when it arrives.
 Task<Result<Response>> deliver_late_call(SimulatedCluster& cluster, Node& gateway, LateDelivery delivery,
                                          std::shared_ptr<SimulatedCaller> caller,
                                          SimulatedCluster::GatewayCall<Response> call) {
+  caller->is_close_prompt = delivery.hides_delay ? watch_unmarked_ranges(cluster) : [] { return false; };
   co_await cluster.get_client_process().sleep_for(delivery.delay);
+  cluster.get_simulator().write_trace(TraceLevel::kEvents, "a late request reaches {}: delay={:.6f}s hides_delay={}",
+                                      gateway.process.get_name(), to_seconds(delivery.delay), delivery.hides_delay);
   Process& process = gateway.process;
   const TimePoint now = caller->arrival_time = process.get_time();
   const int64_t signed_ms = process.get_unix_time_ms() - (delivery.hides_delay ? 0 : delivery.delay / 1ms);

@@ -67,6 +67,18 @@ class RunnerTest : public testing::Test {
                       .progress_interval_s = 0};
 };
 
+TEST_F(RunnerTest, KeepAliveRoutingKeepsALoneClientOnOneEndpoint) {
+  const MockStore first(Defect::kNone, nullptr);
+  const MockStore second(Defect::kNone, nullptr);
+  options_.client.endpoints = {{.address = first.get_address()}, {.address = second.get_address()}};
+  options_.client.routing = Routing::kKeepAlive;
+  options_.closed_loop_concurrency = 1;
+  const TripReadOptions trips{.trip_count = 1, .trip_bytes = 10'000, .chunk_bytes = 200};
+  EXPECT_EQ(get_messages(run_benchmark(define_trip_read_workload(trips), options_).value()), "");
+  EXPECT_THAT((std::array{first.get_stored_bytes(), second.get_stored_bytes()}),
+              testing::UnorderedElementsAre(0, 10'000));
+}
+
 TEST_F(RunnerTest, FleetKeepsLiveBytesAndRatios) {
   for (const uint8_t pattern : {0, 1, 2}) {
     fleet_.deletion_pattern = static_cast<DeletionPattern>(pattern);

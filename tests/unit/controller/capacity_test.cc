@@ -1,4 +1,5 @@
 #include "protocol/keys.h"
+#include "simulation/tests/known_issue.h"
 #include "unit/controller/controller_fixture.h"
 
 namespace zonestore {
@@ -121,19 +122,19 @@ class SaturationTest : public ControllerFixture {
  protected:
   static constexpr const char* kAddress = "gateway-1:0";
 
-  SaturationTest() {
-    start_cluster({.range_count = 3});
+  explicit SaturationTest(uint64_t thread_memory_limit_bytes = 0) {
+    start_cluster({.range_count = 3, .thread_memory_limit_bytes = thread_memory_limit_bytes});
     // Ranges of this size do not merge.
     for (int index = 0; index < 3; ++index)
       workload_.keys[make_key(index)] = {.request_rate = 200, .index_bytes = uint64_t{300} << 20};
     runtime_.run_for(60s);
   }
 
-  // Its requests wait, and it needs longer to close a range than they can.
-  void starve_gateway() {
+  // Its requests wait. By default it needs longer to close a range than they can.
+  void starve_gateway(Duration close_delay = 8s) {
     send_delays_[kAddress] = 50ms;
     workload_.queue_delays[kAddress] = 1s;
-    workload_.close_delays[kAddress] = 8s;
+    workload_.close_delays[kAddress] = close_delay;
     for (const pb::RangeRoot& root : read_roots()) {
       if (root.owner().address() == kAddress) get_first_key(root).request_rate = 50;
     }
@@ -141,10 +142,12 @@ class SaturationTest : public ControllerFixture {
 
   void starve_until_ranges_leave() {
     starve_gateway();
-    ASSERT_TRUE(wait_until([&] { return !has_route_to("gateway-1"); }, 6s));
+    ASSERT_TRUE(wait_until([&] { return !has_route_to("gateway-1"); }, 5s));
     workload_.queue_delays.clear();
     for (auto& [name, key] : workload_.keys) key.request_rate = 200;
   }
+
+  void end_starvation() { send_delays_[kAddress] = workload_.close_delays[kAddress] = {}; }
 
   FakeWorkload::Key& get_first_key(const pb::RangeRoot& root) {
     return workload_.keys.lower_bound(root.interval().start())->second;
@@ -160,9 +163,19 @@ class SaturationTest : public ControllerFixture {
 TEST_F(SaturationTest, OwnerThatCannotCloseItsRangeLosesItForSomeTime) {
   starve_until_ranges_leave();
   EXPECT_THAT(get_problem_codes(), testing::Contains("gateway_starved"));
-  EXPECT_FALSE(wait_until([&] { return has_route_to("gateway-1"); }, 30s));
-  send_delays_[kAddress] = workload_.close_delays[kAddress] = {};
-  EXPECT_TRUE(wait_until([&] { return has_route_to("gateway-1"); }, 5min));
+  const auto has_ranges = [&] { return has_route_to("gateway-1"); };
+  EXPECT_FALSE(wait_until(has_ranges, 60s));
+  EXPECT_THAT(get_problem_codes(), testing::Contains("gateway_starved"));
+  EXPECT_KNOWN_ISSUE("gateway-capacity.md", EXPECT_EQ(get_status().health(), "degraded"), "\"ok\"");
+  end_starvation();
+  EXPECT_KNOWN_ISSUE("gateway-capacity.md", EXPECT_TRUE(wait_until(has_ranges, 10s)), "has_ranges");
+  EXPECT_TRUE(wait_until(has_ranges, 60s));
+}
+
+TEST_F(SaturationTest, OwnerThatCanCloseItsRangeLosesItWithoutAFailover) {
+  starve_gateway(/*close_delay=*/0s);
+  EXPECT_TRUE(wait_until([&] { return !has_route_to("gateway-1"); }, 5s));
+  EXPECT_EQ(get_status().failover_count(), 0);
 }
 
 TEST_F(SaturationTest, GatewayKeepsItsRangesWhileNoOtherCouldRecoverThem) {
@@ -195,10 +208,34 @@ TEST_F(SaturationTest, OwnerOfAHotKeyKeepsItsRange) {
   expect_stable_ranges();
 }
 
+TEST_F(SaturationTest, OwnerWhoseWritesWaitForTargetsKeepsItsRangeUntilItsLinkIsBusy) {
+  workload_.has_spare_cpu = true;
+  starve_gateway(/*close_delay=*/0s);
+  send_delays_[kAddress] = {};
+  runtime_.run_for(10s);
+  EXPECT_TRUE(has_route_to("gateway-1"));
+  EXPECT_THAT(get_problem_codes(), testing::IsEmpty());
+  send_delays_[kAddress] = 25ms;
+  EXPECT_TRUE(wait_until([&] { return !has_route_to("gateway-1"); }, 5s));
+}
+
 TEST_F(SaturationTest, OverloadedClusterKeepsItsRanges) {
   for (const auto& [address, gateway] : gateways_) workload_.queue_delays[address] = 500ms;
   workload_.queue_delays[kAddress] = 1s;
   expect_stable_ranges();
+}
+
+class SaturationWithOneSpareGatewayTest : public SaturationTest {
+ protected:
+  SaturationWithOneSpareGatewayTest() : SaturationTest(uint64_t{700} << 20) {}
+};
+
+TEST_F(SaturationWithOneSpareGatewayTest, SlowGatewayGetsARangeThatFitsNowhereElse) {
+  starve_until_ranges_leave();
+  end_starvation();
+  kill_node("gateway-0");
+  EXPECT_TRUE(wait_until([&] { return count_ranges("gateway-1") + count_ranges("gateway-2") == 3; }, 2s));
+  EXPECT_GE(count_ranges("gateway-1"), 1);
 }
 
 }  // namespace

@@ -129,6 +129,31 @@ TEST_F(FailoverTest, ReassignsStalledRangeSoonIfOwnerCannotReachTargets) {
   EXPECT_FALSE(wait_until([&] { return has_route_to("gateway-1"); }, 20s));
 }
 
+TEST_F(FailoverTest, RangeThatAwaitsZonesKeepsItsOwner) {
+  start_cluster({.range_count = 3});
+  const auto epochs = read_epochs();
+  FakeGateway& gateway = *gateways_["gateway-1:0"];
+  gateway.stall_start_time = runtime_.get_time();
+  gateway.awaits_zones = true;
+  runtime_.run_for(3 * config_.stall_timeout);
+  EXPECT_EQ(read_epochs(), epochs);
+  gateway.awaits_zones = false;
+  EXPECT_TRUE(wait_until([&] { return !has_route_to("gateway-1"); }, config_.stall_timeout + 1s));
+}
+
+// An overloaded target delays commits, and fails the probes of whichever gateway uses it.
+TEST_F(FailoverTest, OneFailedTargetLinkDoesNotShortenTheStallTimeout) {
+  start_cluster({.target_count = 40, .range_count = 3});
+  const auto epochs = read_epochs();
+  FakeGateway& gateway = *gateways_["gateway-1:0"];
+  gateway.stall_start_time = runtime_.get_time();
+  runtime_.run_for(2s);
+  partition_nodes("gateway-", "target-0");
+  gateway.get_membership().report_unresponsive_peer("target-0");
+  runtime_.run_for(3s);
+  EXPECT_EQ(read_epochs(), epochs);
+}
+
 TEST_F(FailoverTest, AvoidsGatewaysWhoseRangesStall) {
   start_cluster({.gateway_count = 5, .range_count = 5});
   for (int index = 0; index < 100; ++index) workload_.keys[make_key(index)].request_rate = 50;

@@ -61,6 +61,7 @@ pb::NodeReport FakeGateway::make_report() {
   *report.mutable_gc() = workload_.gc;
   report.set_queue_delay_us(get_delay(workload_.queue_delays) / 1us);
   report.set_utilization(workload_.utilization);
+  report.set_has_spare_cpu(workload_.has_spare_cpu);
   report.mutable_gc()->set_has_space_backlog(workload_.has_space_backlog);
   if (workload_.topology_version) report.set_topology_version(*workload_.topology_version);
   return report;
@@ -103,6 +104,7 @@ pb::RangeReport FakeGateway::make_range_report(Range& range) {
   if (stall_start_time) {
     report.set_stalled_ms((now - std::max(*stall_start_time, range.open_time)) / 1ms);
     report.set_stall_reason("no replica answers");
+    report.set_awaits_zones(awaits_zones);
   }
   return report;
 }

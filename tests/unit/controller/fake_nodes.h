@@ -30,6 +30,7 @@ struct FakeWorkload {
   std::map<std::string, Duration> queue_delays;  // By address.
   std::map<std::string, Duration> close_delays;  // The same.
   pb::ThreadUtilization utilization = pb::THREAD_UTILIZATION_UNKNOWN;
+  bool has_spare_cpu = false;
   bool has_space_backlog = false;
   bool has_zones_for_more_ranges = true;
   Duration root_update_interval = 1h;
@@ -81,6 +82,7 @@ class FakeGateway : public FakeNode {
 
   std::map<uint64_t, Range> ranges;
   std::optional<TimePoint> stall_start_time;
+  bool awaits_zones = false;  // The cause of that stall.
 
  private:
   pb::NodeReport make_report() override;

@@ -72,6 +72,31 @@ TEST_F(GatewayOutageTest, RangesWaitOnlyOnceForTheCrashedGateways) {
   EXPECT_TRUE(wait_until(has_every_range, 1500ms));
 }
 
+// The first gateways could not serve a larger share, and their backlog would delay the moves that correct it.
+TEST_F(GatewayOutageTest, GatewaysThatReturnOverSecondsGetEqualLoads) {
+  constexpr int kGatewayCount = 24;
+  constexpr int kRangeCount = 36;
+  constexpr double kThreadLoad = 600;
+  start_cluster({.gateway_count = kGatewayCount, .range_count = kRangeCount});
+  for (int index = 0; index < kRangeCount; ++index)
+    workload_.keys[make_key(index)].request_rate = index % 3 == 0 ? kThreadLoad : kThreadLoad / 2;
+  runtime_.run_for(20s);
+  for (int index = 0; index < kGatewayCount; ++index) kill_node(fmt::format("gateway-{}", index));
+  runtime_.run_for(3s);
+  std::map<std::string, double> loads;
+  for (int index = 0; index < kGatewayCount; ++index) {
+    start_gateway(fmt::format("gateway-{}", index));
+    runtime_.run_for(150ms);
+    loads.clear();
+    const pb::ClusterStatus status = get_status();
+    for (const pb::ClusterStatus::Range& range : status.ranges()) {
+      if (range.state() != "unassigned") loads[range.owner()] += range.load();
+    }
+    for (const auto& [name, load] : loads) ASSERT_LE(load, 1.2 * kThreadLoad) << name << " at index=" << index;
+  }
+  EXPECT_TRUE(wait_until([&] { return get_status().health() == "ok"; }, 1s));
+}
+
 // The owner of a verified root skips the restore check.
 class RootVerificationTest : public ControllerFixture {
  protected:

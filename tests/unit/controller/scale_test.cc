@@ -84,14 +84,20 @@ TEST_F(ScaleTest, SlowThreadDoesNotMakeTheOthersOfItsGatewayLookStarved) {
   start_cluster({.gateway_count = 3, .thread_count = 2, .range_count = 6});
   for (int index = 0; index < 6; ++index) workload_.keys[make_key(index)].request_rate = 400;
   runtime_.run_for(2s);
+  std::map<uint64_t, uint64_t> other_epochs = read_epochs();
   for (const pb::RangeRoot& root : read_roots()) {
-    if (root.owner().address() == "gateway-1:0")
-      workload_.keys.lower_bound(root.interval().start())->second.request_rate = 120;
+    if (root.owner().address() != "gateway-1:0") continue;
+    workload_.keys.lower_bound(root.interval().start())->second.request_rate = 120;
+    other_epochs.erase(root.range_id());
   }
-  send_delays_["gateway-1:0"] = 50ms;
-  network_.set_extra_delay("gateway-1:0", 50ms);
+  ASSERT_EQ(count_ranges("gateway-1"), 2);
+  ASSERT_EQ(other_epochs.size(), 5);
+  workload_.queue_delays["gateway-1:0"] = 500ms;
+  send_delays_["gateway-1:0"] = 20ms;
+  network_.set_extra_delay("gateway-1:0", 20ms);
   runtime_.run_for(10s);
-  EXPECT_GE(count_ranges("gateway-1"), 1);
+  EXPECT_THAT(read_epochs(), testing::IsSupersetOf(other_epochs));
+  EXPECT_THAT(get_problem_codes(), testing::ElementsAre("gateway_starved"));
   EXPECT_FALSE(
       std::ranges::any_of(read_roots(), [](const auto& root) { return root.owner().address() == "gateway-1:0"; }));
 }
@@ -106,6 +112,17 @@ TEST_F(ScaleTest, SilentFailureDomainIsNoCongestion) {
     return std::ranges::count(get_view().get_targets() | std::views::values, false, &TargetInfo::is_up) == 60;
   };
   EXPECT_TRUE(wait_until(is_rack_down, 3s));
+}
+
+TEST_F(ScaleTest, NewControllerReturnsToTheNormalHeartbeatRate) {
+  start_cluster({.gateway_count = 48, .target_count = 320, .range_count = 48});
+  const std::string name = get_active_controller();
+  kill_node(name);
+  start_controller(name);
+  runtime_.run_for(4s);
+  rpc_count_ = 0;
+  runtime_.run_for(2s);
+  EXPECT_GT(rpc_count_ / 2, 0.9 * config_.max_heartbeat_rate);
 }
 
 TEST_F(ScaleTest, ProbesDoNotAmplifyControllerOverload) {

@@ -41,6 +41,7 @@ pb::ObjectInfo RandomMutator::draw_object(uint64_t version) {
   object.set_is_final(draw_below(8) == 0);
   object.set_shares_modified_second(version % 3 == 0);
   object.set_date_lag_s(version % 5 == 0 ? static_cast<uint32_t>(version) : 0);
+  object.set_small_append_count(version % 4 == 0 ? object.size() : 0);
   object.set_append_stamp(object.is_appended() ? ~object.size() : 0);
   object.set_attributes(draw_attributes());
   if (draw_below(2) == 0) {

@@ -101,7 +101,7 @@ TEST_F(WriteThrottleTest, RateFallsOverTheWholeBandOfLargeTargets) {
   }
   // The 470 zones below the throttle watermark hold 940 segments, of which 5% may be used per evacuation.
   constexpr double kRateAtWatermark = 47.0 * (1 << 30) / (65536 + 512) / 20;
-  for (int count = 0; count < 4; ++count) space.record_evacuation(20s);
+  for (int count = 0; count < 4; ++count) space.record_evacuation(20s, 20s);
   set_zones_above_reserve(400);
   runtime.run_for(1h);
   for (const uint32_t zone_count : {400, 235, 100, 25}) {
@@ -124,12 +124,40 @@ TEST_F(WriteThrottleTest, OnlyLastingHighPressureLowersTheRate) {
 TEST_F(WriteThrottleTest, OneFastEvacuationRestoresBothRatesAfterAStall) {
   set_zones_above_reserve(8);
   count_writes_in(3s);
-  for (int count = 0; count < 10; ++count) space.record_evacuation(2s);
+  for (int count = 0; count < 10; ++count) space.record_evacuation(2s, 2s);
   const size_t slow_write_count = count_writes_in(1s);
   const double slow_gc_rate = space.get_headroom().victims_per_second;
-  space.record_evacuation(20ms);
+  space.record_evacuation(20ms, 20ms);
   EXPECT_GT(count_writes_in(1s), 50 * slow_write_count);
   EXPECT_GT(space.get_headroom().victims_per_second, 50 * slow_gc_rate);
+}
+
+TEST_F(WriteThrottleTest, FewEmptyTargetsDoNotHideThePressureOnTheOthers) {
+  constexpr uint32_t kLargeTargetCount = 40;
+  for (uint32_t index = kTargetCount; index < kLargeTargetCount; ++index) view.add_target(index, kZoneCount);
+  const auto measure_pressure = [&](uint32_t empty_count) {
+    for (uint32_t target_id = 1; target_id <= kLargeTargetCount; ++target_id)
+      view.edit_target(target_id).free_zone_count = target_id <= empty_count ? kZoneCount : 0;
+    runtime.run_for(1s);
+    return space.get_headroom().get_pressure();
+  };
+  EXPECT_NEAR(measure_pressure(4), 0.9, 0.01);
+  EXPECT_EQ(measure_pressure(20), 0);
+}
+
+TEST_F(WriteThrottleTest, GcOverlapsRoundTripsOnlyUnderLastingHighPressure) {
+  for (const auto& [zone_count, expected_ratio] : {std::pair(18, 1.0), std::pair(8, 3.0)}) {
+    set_zones_above_reserve(zone_count);
+    const auto measure_gc_rate = [&](Duration copy_duration) {
+      for (int count = 0; count < 100; ++count) space.record_evacuation(30ms, copy_duration);
+      runtime.run_for(1h);
+      space.get_headroom();
+      runtime.run_for(1h);
+      return space.get_headroom().victims_per_second;
+    };
+    const double drive_limited_rate = measure_gc_rate(30ms);
+    EXPECT_NEAR(measure_gc_rate(10ms) / drive_limited_rate, expected_ratio, 0.1);
+  }
 }
 
 TEST_F(WriteThrottleTest, GcRateFollowsLastingDeficitsMoreThanBriefOnes) {

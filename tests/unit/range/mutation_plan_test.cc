@@ -176,6 +176,27 @@ TEST_F(MutationPlanTest, UploadIsDatedByItsStartButModifiedUntilItsCompletion) {
   EXPECT_EQ(commit_write(140'000, make_first_append(/*crc=*/1)).get_last_modified_s(), 140);
 }
 
+TEST_F(MutationPlanTest, OnlySmallAppendsAtClusterVersionTwoAreCounted) {
+  WriteRequest append = make_first_append(/*crc=*/1);
+  const auto commit_append = [&](size_t length) {
+    append.payload = Buffer::copy_from(std::string(length, 'a'));
+    append.chunk_count = length == 0 ? 0 : 1;
+    const ObjectFields appended = commit_write(120'000, append);
+    append.append_offset = appended.size;
+    return appended.small_append_count;
+  };
+  context.cluster_version = {};
+  EXPECT_EQ(commit_append(1), 0);
+  EXPECT_EQ(commit_append(1), 0);
+  context.cluster_version = kNewClusterVersion;
+  EXPECT_EQ(commit_append(20 << 10), 0);
+  EXPECT_EQ(commit_append(1), 1);
+  EXPECT_EQ(commit_append(20 << 10), 1);
+  EXPECT_EQ(commit_append(0), 1);
+  EXPECT_EQ(commit_append(1000), 2);
+  EXPECT_EQ(commit_write(120'000).small_append_count, 0) << "a PUT replaces the chunks";
+}
+
 TEST_F(MutationPlanTest, DateCorrectionChangesOnlyTheNamedVersionOrUpload) {
   pb::RangeRequest correction;
   correction.set_correct_date(commit_write(120'000).version);

@@ -28,5 +28,15 @@ TEST_F(AssignedTriplesTest, RangesShareDisjointTriplesOfSmallTargets) {
   EXPECT_LE(triples.size(), kTargetCount / kReplicaCount);
 }
 
+TEST_F(AssignedTriplesTest, MoreRangesNeedFewerTriplesToBalanceTheTargets) {
+  for (uint32_t index = 0; index < 320; ++index) view.add_target(index % 16, 768);
+  for (const auto& [range_count, expected_count] : {std::pair(96, 9), std::pair(170, 5), std::pair(270, 4)}) {
+    placement.set_range_count(range_count);
+    PlacementState state{.layer_seed = runtime.generate_random()};
+    ASSERT_TRUE(placement.choose_targets(state));
+    EXPECT_EQ(state.assigned_triples.list_triples().size(), expected_count);
+  }
+}
+
 }  // namespace
 }  // namespace zonestore

@@ -78,9 +78,40 @@ TEST_F(SegmentIoTest, AllocationBypassesSilentTarget) {
   EXPECT_FALSE(monitor.is_suspected(1));
 }
 
+TEST_F(SegmentIoTest, BackgroundAllocationKeepsALateTargetButNotASilentOne) {
+  const auto is_placed_on_first_target = [&] {
+    const PlacementHint hint{.preferred_targets = {1}, .is_background = true};
+    return has_target(runtime.run_task(allocator.allocate_segment(pb::SEGMENT_KIND_SURVIVOR, hint)).value().segment, 1);
+  };
+  network.set_extra_delay(view.find_target(1)->address, 100ms);
+  EXPECT_TRUE(is_placed_on_first_target());
+  EXPECT_FALSE(monitor.is_suspected(1));
+  pause_target(1);
+  EXPECT_FALSE(is_placed_on_first_target());
+}
+
 TEST_F(SegmentIoTest, AllocationSucceedsIfEveryTargetIsSlow) {
   for (const auto& [target_id, target] : view.get_targets()) network.set_extra_delay(target.address, 400ms);
   EXPECT_TRUE(runtime.run_task(allocator.allocate_segment(pb::SEGMENT_KIND_LOG)));
+}
+
+TEST_F(SegmentIoTest, AllocationsUseASaturatedTargetAfterAFewFalseSuspicions) {
+  for (size_t index = 6; index < 24; ++index) {
+    const TargetInfo& target = view.add_target(index, 100);
+    targets.try_emplace(target.target_id, network.get_transport(target.address));
+  }
+  network.set_extra_delay(view.find_target(1)->address, 60ms);
+  int success_count = 0;
+  for (int count = 0; count < 50; ++count) {
+    const auto allocated = runtime.run_task(allocator.allocate_standby({.preferred_targets = {1}}));
+    success_count += has_target(allocated.value().segment, 1) ? 1 : 0;
+    for (int other_count = 0; other_count < 10; ++other_count)
+      ASSERT_TRUE(runtime.run_task(allocator.allocate_standby({.avoided_targets = {1}})));
+    runtime.run_for(200ms);
+  }
+  EXPECT_GT(success_count, 30);
+  runtime.run_for(60s);
+  EXPECT_LT(monitor.get_hedge_delay(), 30ms);
 }
 
 TEST_F(SegmentIoTest, ReadsAreNotHedgedIfEveryTargetIsSlow) {
@@ -154,6 +185,43 @@ TEST_F(SegmentIoTest, ReadsAreBatchedAndSpreadOverReplicas) {
   const auto& addresses = destinations[kReadExtents.id];
   EXPECT_EQ(addresses.size(), 30);
   EXPECT_EQ(std::set(addresses.begin(), addresses.end()).size(), kReplicaCount);
+}
+
+TEST_F(SegmentIoTest, ReadsAvoidASlowReplicaUntilItRecovers) {
+  const RecordBatch batch = runtime.run_task(write_records(1));
+  const std::string address = view.find_target(batch.segments[0].replicas(0).target_id())->address;
+  const auto count_reads = [&] {
+    destinations.clear();
+    for (int count = 0; count < 300; ++count) {
+      expect_readable(batch);
+      runtime.run_for(100ms);
+    }
+    return std::ranges::count(destinations[kReadExtents.id], address);
+  };
+  for (const auto& [target_id, target] : view.get_targets()) network.set_extra_delay(target.address, 2ms);
+  network.set_extra_delay(address, 20ms);  // Below the hedge delay.
+  EXPECT_LT(count_reads(), 15);
+  network.set_extra_delay(address, 2ms);
+  count_reads();
+  EXPECT_GT(count_reads(), 70);
+}
+
+TEST_F(SegmentIoTest, ReadsAreNotHedgedAmongEquallySlowReplicas) {
+  const RecordBatch slow_batch = runtime.run_task(write_records(1));
+  writer.retire_segment(slow_batch.segments[0].segment_id());
+  const RecordBatch fast_batch = runtime.run_task(write_records(1));
+  for (const auto& [target_id, target] : view.get_targets())
+    network.set_extra_delay(target.address, has_target(slow_batch.segments[0], target_id) ? 100ms : 2ms);
+  const auto count_requests = [&] {
+    destinations.clear();
+    for (int count = 0; count < 20; ++count) {
+      expect_readable(slow_batch);
+      for (int fast_count = 0; fast_count < 19; ++fast_count) expect_readable(fast_batch);
+    }
+    return destinations[kReadExtents.id].size();
+  };
+  count_requests();
+  EXPECT_LT(count_requests(), 405);  // For 400 reads.
 }
 
 TEST_F(SegmentIoTest, OneHedgeOfAReadAvoidsTwoPausedTargets) {

@@ -2,7 +2,6 @@
 "use strict";
 
 const POLL_INTERVAL_MS = 2000;
-const USAGE_POLL_INTERVAL_MS = 10000;
 const FETCH_TIMEOUT_MS = 10000;
 const WINDOW_INTERVAL_COUNT = 15;
 const MAX_INTERVAL_COUNT = 150;
@@ -295,12 +294,15 @@ async function fetchJson(path) {
   return response.json();
 }
 
-// Every range takes part in this request, so it is rarer than the snapshots.
+// Each range scans its index for this request, so only a click sends it.
 async function refreshBuckets() {
+  const button = document.getElementById("count-usage");
+  button.disabled = true;
+  setContent("buckets-detail", "counting");
   const usage = await fetchJson("usage.json").catch((error) => ({ error: error.message }));
   if (usage.buckets) renderBuckets(usage.buckets);
-  setContent("buckets-detail", usage.error ? `not current: ${usage.error}` : "");
-  setTimeout(refreshBuckets, USAGE_POLL_INTERVAL_MS);
+  setContent("buckets-detail", usage.error ? `not counted: ${usage.error}` : `at ${new Date().toLocaleTimeString()}`);
+  button.disabled = false;
 }
 
 async function refreshPage() {
@@ -320,4 +322,4 @@ async function refreshPage() {
 }
 
 refreshPage();
-refreshBuckets();
+document.getElementById("count-usage").addEventListener("click", refreshBuckets);

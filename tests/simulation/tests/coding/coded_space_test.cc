@@ -1,4 +1,5 @@
 #include "simulation/tests/coded_fixture.h"
+#include "simulation/tests/known_issue.h"
 #include "simulation/workload/kept_workload.h"
 
 namespace zonestore::simulation {
@@ -45,10 +46,10 @@ class CodedSpaceTest : public CodedSegmentTest {
   }
 
   // Leaves too few for ZONE_CLASS_OVERFLOW.
-  void limit_free_zones() {
+  void limit_free_zones(uint32_t kept_count = 5) {
     for (Node* target : cluster.get_nodes(Role::kTarget)) {
       target->process.crash_process();
-      disable_empty_zones(*target, /*kept_count=*/5);
+      disable_empty_zones(*target, kept_count);
       target->process.start_process();
       simulator.run_for(3s);
     }
@@ -136,12 +137,21 @@ TEST_F(CodedBorrowingTest, NextOwnerReturnsTheZonesOfAnInterruptedEvacuation) {
 
 class ReplicatedFullClusterTest : public CodedSpaceTest {
  protected:
-  // A split would make the segments shared, and conversions do not borrow for those.
-  ReplicatedFullClusterTest()
-      : CodedSpaceTest([](ClusterConfig& config) {
+  // By default the range never splits.
+  explicit ReplicatedFullClusterTest(double min_thread_load = 1e9, size_t thread_count = 1)
+      : CodedSpaceTest([=](ClusterConfig& config) {
           config.coding_policy = {};
-          config.controller.balancer.min_thread_load = 1e9;
+          config.gateway_thread_count = thread_count;
+          config.controller.balancer.min_thread_load = min_thread_load;
+          config.controller.balancer.merge_index_bytes = 0;
         }) {}
+
+  void enable_coding() {
+    ASSERT_TRUE(run_task(cluster.get_admin_client().set_coding_policy(kPolicy)));
+    simulator.run_for(20s);
+  }
+
+  void expect_coded_data() { EXPECT_GT(get_status().coded_user_bytes(), 0.9 * 300 * kChunkSize); }
 };
 
 TEST_F(ReplicatedFullClusterTest, FirstConversionBorrowsItsZones) {
@@ -149,11 +159,31 @@ TEST_F(ReplicatedFullClusterTest, FirstConversionBorrowsItsZones) {
   simulator.run_for(10s);
   ASSERT_EQ(cluster.read_roots().size(), 1);
   limit_free_zones();
-  ASSERT_TRUE(run_task(cluster.get_admin_client().set_coding_policy(kPolicy)));
-  simulator.run_for(20s);
+  enable_coding();
   EXPECT_GT(probe_counts["coding.segment_borrowed"], 0);
-  EXPECT_GT(get_status().coded_user_bytes(), 0.9 * 300 * kChunkSize);
+  expect_coded_data();
   EXPECT_EQ(add_objects(100), 100);
+  expect_all_objects();
+}
+
+class SplitFullClusterTest : public ReplicatedFullClusterTest {
+ protected:
+  SplitFullClusterTest() : ReplicatedFullClusterTest(/*min_thread_load=*/10, /*thread_count=*/2) {}
+};
+
+TEST_F(SplitFullClusterTest, SharedSegmentsAreConverted) {
+  add_objects(300);
+  TaskScope readers;
+  start_task(readers, [&]() -> Task<> {
+    const Duration deadline = simulator.get_time() + 30s;
+    while (cluster.read_roots().size() < 3 && simulator.get_time() < deadline) co_await read_all_objects(10s);
+  });
+  run_task(readers.join_tasks());
+  simulator.run_for(10s);
+  ASSERT_GE(cluster.read_roots().size(), 3);
+  limit_free_zones(/*kept_count=*/4);  // They suffice without a split.
+  enable_coding();
+  EXPECT_KNOWN_ISSUE("coded-gc.md", expect_coded_data(), "coded_user_bytes");
   expect_all_objects();
 }
 

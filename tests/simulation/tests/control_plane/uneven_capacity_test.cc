@@ -1,5 +1,8 @@
+#include <cmath>
+
 #include "protocol/keys.h"
 #include "simulation/tests/high_fill_fixture.h"
+#include "simulation/tests/known_issue.h"
 
 namespace zonestore::simulation {
 namespace {
@@ -8,8 +11,8 @@ constexpr uint64_t kObjectSize = 60'000;
 constexpr uint64_t kObjectCount = 2048;
 
 // A closed loop of PUTs, each of which is sent to the gateway that owns its key.
-class UnevenCapacityTest : public testing::Test, public TestHarness {
- protected:
+class PutLoop : public TestHarness {
+ public:
   struct Shape {
     size_t gateway_count = 4;
     size_t target_count = 12;
@@ -32,8 +35,8 @@ class UnevenCapacityTest : public testing::Test, public TestHarness {
     return config;
   }
 
-  explicit UnevenCapacityTest(const Shape& shape)
-      : TestHarness(get_scenario_seed(), make_config(shape), get_scenario_trace_level()) {
+  explicit PutLoop(const Shape& shape, uint64_t seed = get_scenario_seed())
+      : TestHarness(seed, make_config(shape), get_scenario_trace_level()) {
     run_task(create_bucket(kMainBucket));
   }
 
@@ -98,9 +101,9 @@ class UnevenCapacityTest : public testing::Test, public TestHarness {
   TaskScope clients_;
 };
 
-class SlowLinkTest : public UnevenCapacityTest {
+class SlowLinkTest : public testing::Test, public PutLoop {
  protected:
-  SlowLinkTest() : UnevenCapacityTest({.gateway_count = 1}) {}
+  SlowLinkTest() : PutLoop({.gateway_count = 1}) {}
 };
 
 // A hedge would send its round three more times through the same link.
@@ -113,21 +116,45 @@ TEST_F(SlowLinkTest, BurstKeepsTheGatewaysLinkUseful) {
   EXPECT_GT(measure_rate(3s), 0.85 * kLinkRate);
 }
 
-class SlowGatewayTest : public UnevenCapacityTest {
+class SlowTargetsTest : public testing::Test, public PutLoop {
  protected:
-  SlowGatewayTest() : UnevenCapacityTest({.gateway_count = 3}) {}
+  SlowTargetsTest() : PutLoop({.gateway_count = 1, .target_count = 24, .range_limit = 1}) {}
 };
 
-// With equal shares, the rate would be three times that of the slow gateway.
-TEST_F(SlowGatewayTest, DoesNotLimitTheOthers) {
-  constexpr double kSlowRate = 300;
-  for (const Node* gateway : cluster.get_nodes(Role::kGateway)) limit_link(*gateway, 4 * kSlowRate);
-  start_clients(4);
-  simulator.run_for(2s);
-  limit_link(*cluster.get_nodes(Role::kGateway).back(), kSlowRate);
-  start_clients(256);
-  simulator.run_for(10s);
-  EXPECT_GT(measure_rate(3s), 5 * kSlowRate);
+// A relay passes each payload three times. If rounds fill one open segment after another, the rate is about 450.
+TEST_F(SlowTargetsTest, RangeWritesToSeveralTriplesAtOnce) {
+  constexpr double kLinkRate = 600;
+  for (const Node* target : cluster.get_nodes(Role::kTarget)) limit_link(*target, kLinkRate);
+  start_clients(64);
+  simulator.run_for(3s);
+  EXPECT_GT(measure_rate(5s), 0.9 * kLinkRate);
+}
+
+// Returns the rate of three gateways, of which two are four times as fast as the third, divided by `slow_rate`. It
+// would be 3 with equal shares, and 9 at best.
+double measure_rate_with_slow_gateway(uint64_t seed, double slow_rate, Duration start_time, Duration settling_time,
+                                      Duration duration) {
+  PutLoop loop({.gateway_count = 3}, seed);
+  for (const Node* gateway : loop.cluster.get_nodes(Role::kGateway)) loop.limit_link(*gateway, 4 * slow_rate);
+  loop.start_clients(4);
+  loop.simulator.run_for(start_time);
+  loop.limit_link(*loop.cluster.get_nodes(Role::kGateway).back(), slow_rate);
+  loop.start_clients(256);
+  loop.simulator.run_for(settling_time);
+  return loop.measure_rate(duration) / slow_rate;
+}
+
+TEST(SlowGatewayTest, DoesNotLimitTheOthers) {
+  EXPECT_GT(measure_rate_with_slow_gateway(get_scenario_seed(), /*slow_rate=*/300, 2s, 10s, 3s), 5);
+}
+
+// Only some seeds fail, so it ends with the first of those.
+TEST(SlowGatewayTest, DoesNotLimitTheOthersOnSlowerLinks) {
+  constexpr double kMinRatio = 6;
+  double ratio = INFINITY;
+  for (uint64_t seed = 1; seed <= 16 && ratio > kMinRatio; ++seed)
+    ratio = measure_rate_with_slow_gateway(seed, /*slow_rate=*/150, 3s, 12s, 4s);
+  EXPECT_KNOWN_ISSUE("fault-test-review.md", EXPECT_GT(ratio, kMinRatio), "ratio");
 }
 
 }  // namespace

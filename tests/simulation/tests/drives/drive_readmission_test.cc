@@ -39,6 +39,14 @@ class DriveReadmissionTest : public RebuildTest {
     return previous;
   }
 
+  void expect_write_within(Duration timeout) {
+    const Response response = run_task(retry_until_definite("write an object", timeout, [&] {
+      return client.execute_request({kMainBucket, "new"},
+                                    {.kind = RequestKind::kPut, .writer_id = client.allocate_id()});
+    }));
+    EXPECT_EQ(response.outcome, Outcome::kSucceeded);
+  }
+
   const std::vector<Node*> targets = cluster.get_nodes(Role::kTarget);
 };
 
@@ -73,9 +81,45 @@ TEST_F(DriveReadmissionTest, ReadmissionIsRepeatedAfterAFailedEtcdTransaction) {
   run_until_probe("target.generation_stored", [&](Process& process) { disconnected.insert(process.get_name()); });
   simulator.run_for(1s);
   disconnected.clear();
-  run_task(retry_until_definite("write an object", 10s, [&] {
-    return client.execute_request({kMainBucket, "new"}, {.kind = RequestKind::kPut, .writer_id = client.allocate_id()});
-  }));
+  expect_write_within(10s);
+}
+
+// The first readmission changes the topology before the second target sends its next heartbeat.
+TEST_F(DriveReadmissionTest, TwoDrivesAreReadmittedAfterOneDelay) {
+  append_chunks(1);
+  const Images copies = take_images(2);
+  for (Node* target : std::span(targets).first(2)) {
+    restore_images({{target, copies.at(target)}});
+    simulator.run_for(250ms);
+  }
+  run_until_probe("target.stale_drive_readmitted", [](Process&) {});
+  const Duration first_time = simulator.get_time();
+  run_until_probe("target.stale_drive_readmitted", [](Process&) {});
+  EXPECT_LT(to_seconds(simulator.get_time() - first_time), 1);
+  expect_write_within(10s);
+  expect_complete_trip();
+}
+
+// Two failure domains cannot log the release of the filler's segments, so the next owner lists them again.
+TEST_F(DriveReadmissionTest, SegmentThatAReadmittedDriveHasResetDoesNotPreventTheNextReadmission) {
+  append_chunks(1);
+  put_object("filler", 12 * kChunkSize);
+  take_images(1);  // The restart finishes the filler's zones, so that no repair replaces them after the rollback.
+  Images other_copies = take_images(3);
+  Images first_copy;
+  first_copy.insert(other_copies.extract(targets[0]));
+  restore_images(first_copy);
+  run_until_probe("target.retention_ended", [](Process&) {});
+  run_task(wait_for_redundancy(60s));
+
+  Process& owner = get_gateway(/*is_owner=*/true).process;
+  ASSERT_EQ(delete_object("filler").outcome, Outcome::kSucceeded);
+  restore_images(other_copies);
+  run_until_probe("gc.release_committed", [](Process&) {});
+  simulator.run_for(100ms);
+  owner.crash_process();
+  expect_write_within(10s);
+  expect_complete_trip();
 }
 
 TEST_F(DriveReadmissionTest, RebuildCountsAReadmittedDriveAsMissingUntilItsRepair) {

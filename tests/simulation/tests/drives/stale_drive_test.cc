@@ -1,6 +1,5 @@
 
 #include "simulation/runner/coordinator_loss.h"
-#include "simulation/tests/known_issue.h"
 #include "simulation/tests/scenario_fixture.h"
 
 namespace zonestore::simulation {
@@ -104,8 +103,8 @@ class StaleDriveTest : public ScenarioTest {
     }
   }
 
-  // Returns the targets of the trip. The first is down, and the stale image of the third has the trip.
-  std::vector<Node*> write_trip_after_recent_images(Duration restart_duration = {}) {
+  // Returns the targets of the trip. The stale image of the third has the trip, whose segment its restart has sealed.
+  std::vector<Node*> write_trip_after_recent_images() {
     for (Node* target : cluster.get_nodes(Role::kTarget))
       recent_images.emplace(target, target->drives.front().take_snapshot());
     put_object("filler", 4 * kChunkSize);  // It fills the segment that those images have.
@@ -116,12 +115,32 @@ class StaleDriveTest : public ScenarioTest {
     images.at(holders[2]) = holders[2]->drives.front().take_snapshot();
     holders[2]->process.crash_process();
     holders[2]->process.start_process();
-    if (restart_duration > Duration()) simulator.run_for(restart_duration);
-    // The controller forgets the first drive's write count.
+    return holders;
+  }
+
+  // The controller forgets the write count of the target's drive.
+  void crash_with_controller(Node& target) {
     Process& controller = cluster.get_nodes(Role::kController).front()->process;
     controller.crash_process();
-    holders[0]->process.crash_process();
+    target.process.crash_process();
     controller.start_process();
+  }
+
+  // GC would replace a holder that has failed, and is not yet down in the cluster map, with another target.
+  void run_without_other_targets(const std::vector<Node*>& holders, Duration duration) {
+    std::vector<Node*> other_targets = cluster.get_nodes(Role::kTarget);
+    std::erase_if(other_targets, [&](Node* target) { return std::ranges::count(holders, target) > 0; });
+    for (Node* target : other_targets) target->process.crash_process();
+    simulator.run_for(duration);
+    for (Node* target : other_targets) target->process.start_process();
+  }
+
+  // Returns the targets of the trip. The first is down, so GC has moved the trip and deferred that replica.
+  std::vector<Node*> defer_trip_after_recent_images() {
+    const std::vector<Node*> holders = write_trip_after_recent_images();
+    crash_with_controller(*holders[0]);
+    run_without_other_targets(holders, 3s);
+    run_until_probe("allocator.replica_deferred", [](Process&) {});
     return holders;
   }
 
@@ -335,27 +354,29 @@ class UndetectedRollbackTest : public StaleDriveOwnerTest {
 
 // The drive that has rolled back lacks the trip's segment, as it would after a release.
 TEST_P(UndetectedRollbackTest, AbsentReplicaOfALiveSegmentDoesNotPermitErasure) {
-  // GC then moves the trip while its three targets are up.
-  const std::vector<Node*> holders = write_trip_after_recent_images(/*restart_duration=*/500ms);
+  const std::vector<Node*> holders = write_trip_after_recent_images();
+  int move_count = 0;
+  simulator.on_probe = [&](Process&, std::string_view name) { move_count += name == "gc.moves_committed" ? 1 : 0; };
+  run_without_other_targets(holders, 3s);
+  simulator.on_probe = nullptr;
+  ASSERT_GT(move_count, 0);
+  crash_with_controller(*holders[0]);
   simulator.run_for(60s);  // The next checkpoint goes to the other three targets.
   ASSERT_THAT(locate_trip(), testing::UnorderedElementsAreArray(holders));
   expect_stale_drive_kept(holders);
 }
 
-// GC moves the trip while its first target is down. It defers that replica, or puts it on the fourth target.
 TEST_P(UndetectedRollbackTest, AbsentDeferredReplicaDoesNotPermitErasure) {
-  const std::vector<Node*> holders = write_trip_after_recent_images();
+  const std::vector<Node*> holders = defer_trip_after_recent_images();
   simulator.run_for(60s);
-  if (std::ranges::is_permutation(holders, locate_trip())) return expect_stale_drive_kept(holders);
-  crash_owner_if_selected();
-  fail_all_holders(holders);
-  simulator.run_for(90s);
-  expect_complete_trip();
+  ASSERT_THAT(locate_trip(), testing::UnorderedElementsAreArray(holders));
+  expect_stale_drive_kept(holders);
 }
 
 TEST_P(UndetectedRollbackTest, AbsentReplicaInTheTailDoesNotPermitErasure) {
   const uint64_t checkpoint_lsn = cluster.read_roots().front().checkpoint_lsn();
   const std::vector<Node*> holders = write_trip_after_recent_images();
+  crash_with_controller(*holders[0]);
   holders[1]->process.crash_process();  // Two targets cannot store a checkpoint.
   simulator.run_for(10s);
   ASSERT_EQ(cluster.read_roots().front().checkpoint_lsn(), checkpoint_lsn);
@@ -364,7 +385,7 @@ TEST_P(UndetectedRollbackTest, AbsentReplicaInTheTailDoesNotPermitErasure) {
 
 // A recovery whose rewrite fails resets dead zones.
 TEST_F(StaleDriveTest, BlockedRecoveryKeepsADeadZoneThatHasTheLastCopy) {
-  const std::vector<Node*> holders = write_trip_after_recent_images();
+  const std::vector<Node*> holders = defer_trip_after_recent_images();
   simulator.run_for(60s);
   put_object("latest", 1);
   get_gateway(/*is_owner=*/true).process.crash_process();
@@ -379,49 +400,77 @@ TEST_F(StaleDriveTest, BlockedRecoveryKeepsADeadZoneThatHasTheLastCopy) {
 
 INSTANTIATE_TEST_SUITE_P(OwnerFails, UndetectedRollbackTest, list_owner_parameters());
 
-// The parameter is the cluster version.
-class DeadZoneTest : public StaleDriveTest, public testing::WithParamInterface<uint32_t> {
+class MovedTripTest : public StaleDriveTest {
  protected:
-  DeadZoneTest() : StaleDriveTest(/*target_count=*/4, GetParam(), /*scrub_interval=*/24h) {}
+  explicit MovedTripTest(uint32_t cluster_version = kMaxClusterVersion)
+      : StaleDriveTest(/*target_count=*/4, cluster_version, /*scrub_interval=*/24h) {}
+
+  // GC moves the trip after the image. Of its new replicas, one is destroyed, and one may have damage that nothing has
+  // read. Returns the target of the third, which is stale.
+  Node& fail_targets_after_move(bool damages_last_copy) {
+    put_object("filler", 4 * kChunkSize);
+    append_chunks(1);
+    const std::vector<Node*> old_holders = locate_trip();
+    for (Node* target : old_holders) {
+      target->process.crash_process();
+      images.at(target) = target->drives.front().take_snapshot();
+      target->process.start_process();
+      simulator.run_for(3s);
+    }
+    EXPECT_EQ(delete_object("filler").outcome, Outcome::kSucceeded);
+    run_until_probe("gc.release_committed", [](Process&) {});
+    simulator.run_for(60s);
+    std::vector<Node*> holders = locate_trip();
+    std::iter_swap(std::ranges::find_first_of(holders, old_holders), holders.begin() + 2);
+    SimulatedMedia& drive = holders[0]->drives.front();
+    for (ZoneId zone_id = 0; zone_id < drive.get_zone_table().get_geometry().zone_count; ++zone_id) {
+      if (!damages_last_copy || drive.get_zone_table().get_written_bytes(zone_id) < kChunkSize) continue;
+      durability.declare_zone_damaged(drive, zone_id);
+      EXPECT_TRUE(drive.corrupt_byte(zone_id, kChunkSize / 2));
+    }
+    // The recovery needs a third domain, and the drive is slow, so no repair reads the damage before the first resets.
+    put_object("rewritten", 1);
+    drive.get_faults().min_latency = drive.get_faults().max_latency = 200ms;
+    get_gateway(/*is_owner=*/true).process.crash_process();
+    fail_targets(*holders[1], *holders[2]);
+    return *holders[2];
+  }
 };
 
-// GC has moved the trip since the image. Of its new replicas, one is destroyed, and one has damage that nothing has
-// read.
+// The parameter is the cluster version.
+class DeadZoneTest : public MovedTripTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  DeadZoneTest() : MovedTripTest(GetParam()) {}
+};
+
 TEST_P(DeadZoneTest, LastIntactCopyIsKept) {
-  put_object("filler", 4 * kChunkSize);
-  append_chunks(1);
-  const std::vector<Node*> old_holders = locate_trip();
-  for (Node* target : old_holders) {
-    target->process.crash_process();
-    images.at(target) = target->drives.front().take_snapshot();
-    target->process.start_process();
-    simulator.run_for(3s);
-  }
-  EXPECT_EQ(delete_object("filler").outcome, Outcome::kSucceeded);
-  run_until_probe("gc.release_committed", [](Process&) {});
-  simulator.run_for(60s);
-  std::vector<Node*> holders = locate_trip();
-  std::iter_swap(std::ranges::find_first_of(holders, old_holders), holders.begin() + 2);
-  SimulatedMedia& drive = holders[0]->drives.front();
-  for (ZoneId zone_id = 0; zone_id < drive.get_zone_table().get_geometry().zone_count; ++zone_id) {
-    if (drive.get_zone_table().get_written_bytes(zone_id) < kChunkSize) continue;
-    durability.declare_zone_damaged(drive, zone_id);
-    EXPECT_TRUE(drive.corrupt_byte(zone_id, kChunkSize / 2));
-  }
-  // The recovery needs a third domain, and the drive is slow, so no repair reads the damage before the first resets.
-  put_object("rewritten", 1);
-  drive.get_faults().min_latency = drive.get_faults().max_latency = 200ms;
-  get_gateway(/*is_owner=*/true).process.crash_process();
-  fail_targets(*holders[1], *holders[2]);
+  Node& target = fail_targets_after_move(/*damages_last_copy=*/true);
   simulator.run_for(90s);
-  if (GetParam() == kMinClusterVersion) {
-    expect_trip_on_drive(*holders[2]);
-  } else {
-    EXPECT_KNOWN_ISSUE("stale-drive-readmission.md", expect_trip_on_drive(*holders[2]), "changed_zone_ids");
-  }
+  expect_trip_on_drive(target);
+
+  target.process.crash_process();
+  target.process.start_process();
+  simulator.run_for(90s);
+  expect_trip_on_drive(target);
 }
 
 INSTANTIATE_TEST_SUITE_P(ClusterVersions, DeadZoneTest, list_cluster_versions());
+
+TEST_F(MovedTripTest, DeadZonesAreResetOnceTheLastCopyHasBeenRead) {
+  fail_targets_after_move(/*damages_last_copy=*/false);
+  run_until_probe("target.retention_ended", [](Process&) {});
+  run_until_probe("orphans.reset", [](Process&) {});
+  expect_complete_trip();
+}
+
+TEST_F(MovedTripTest, DeadZonesAreResetOnceTheDamagedTripIsDeleted) {
+  fail_targets_after_move(/*damages_last_copy=*/true);
+  simulator.run_for(30s);
+  const Request deletion{.kind = RequestKind::kDelete, .if_size = trip_size};
+  const CallOptions options{.gateway = &get_gateway(/*is_owner=*/true)};  // The other gateway has crashed.
+  EXPECT_EQ(run_task(client.execute_request(trip, deletion, options)).outcome, Outcome::kSucceeded);
+  run_until_probe("target.retention_ended", [](Process&) {});
+}
 
 class UndecidedDeleteTest : public StaleDriveTest {
  protected:
@@ -464,7 +513,7 @@ class UndecidedDeleteTest : public StaleDriveTest {
 
   // Returns the partitioned target. It lacks the delete, so its return proves that the delete has not committed.
   Node& readmit_drive_during_delete() {
-    const std::vector<Node*> holders = write_trip_after_recent_images();
+    const std::vector<Node*> holders = defer_trip_after_recent_images();
     Node& witness = choose_witness(holders);
     Node& owner = get_gateway(/*is_owner=*/true);
     set_links(witness, LinkState::kDropping);

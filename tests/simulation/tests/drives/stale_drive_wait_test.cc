@@ -46,5 +46,33 @@ TEST_F(StaleDriveWaitTest, WritesResumeWithinTenSecondsAtAHighFill) {
   EXPECT_LE(to_seconds(write_wait), to_seconds(kMaxWait));
 }
 
+class UsedStaleDriveTest : public HighFillTest {
+ protected:
+  UsedStaleDriveTest()
+      : HighFillTest(make_small_config(/*target_count=*/3, {.zone_count = 256, .zone_capacity_bytes = 256 << 10},
+                                       /*gateway_count=*/1)) {}
+};
+
+// The image has few free zones, so writes and repair need the resets that its readmission postpones.
+TEST_F(UsedStaleDriveTest, WritesWaitAtMostTenSecondsForItsDeadZones) {
+  Node& target = *cluster.get_nodes(Role::kTarget).back();
+  SimulatedMedia& drive = target.drives.front();
+  run_task(fill_cluster(0.5));
+  run_task(overwrite_objects(15s, 10ms));
+  target.process.crash_process();
+  SimulatedMedia::Snapshot image = drive.take_snapshot();
+  target.process.start_process();
+  simulator.run_for(5s);
+  run_task(overwrite_objects(5s, 10ms));
+  run_task(wait_for_redundancy(60s));
+  target.process.crash_process();
+  durability.replace_drive(drive, [&] { drive.restore_snapshot(std::move(image)); });
+  target.process.start_process();
+  run_task(overwrite_objects(20s, 100ms));
+  EXPECT_LE(to_seconds(longest_wait), to_seconds(kMaxWait));
+  EXPECT_EQ(no_space_count, 0);
+  EXPECT_EQ(simulator.get_violation().value_or(""), "");
+}
+
 }  // namespace
 }  // namespace zonestore::simulation

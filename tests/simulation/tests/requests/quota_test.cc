@@ -254,5 +254,23 @@ TEST_F(UnfinalizedQuotaTest, QuotaCountsTheObjectsOfTheEarlierVersion) {
   EXPECT_TRUE(append_chunk().has_error(ErrorCode::kQuotaExceeded));
 }
 
+TEST_F(QuotaTest, BucketsAreCountedOnlyWhileQueriesArrive) {
+  int expiration_count = 0;
+  simulator.on_probe = [&](Process&, std::string_view name) {
+    if (name == "quota.bucket_counts_expired") ++expiration_count;
+  };
+  put_object("a", 100);
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_EQ(get_object_bytes(""), 100);
+    simulator.run_for(6min);
+  }
+  EXPECT_EQ(expiration_count, 0);
+  simulator.run_for(5min);
+  EXPECT_EQ(expiration_count, cluster.read_roots().size());
+  simulator.on_probe = nullptr;
+  put_object("b", 20);
+  EXPECT_EQ(get_object_bytes(""), 120);
+}
+
 }  // namespace
 }  // namespace zonestore::simulation

@@ -126,6 +126,21 @@ class ReadLeaseDrainTest : public ReadLeaseTest {
   ReadLeaseDrainTest() : ReadLeaseTest(/*target_count=*/6) {}
 };
 
+// The pause stands for any wait between the owner's answer and the targets', such as that in the ReadWindow.
+TEST_F(ReadLeaseDrainTest, GetFollowsMovedChunksAfterALongWait) {
+  start_task(get_scope, [this]() -> Task<> {
+    get_response =
+        co_await client.get_object(object, {}, {.gateway = &reader_gateway, .timeout = 1h, .transfer_delay = 60s});
+  });
+  for (Node* target : holders) ASSERT_TRUE(run_task(cluster.get_admin_client().drain_node(target->process.get_name())));
+  simulator.run_for(59s);
+  run_until_request(kReadExtents.id);
+  reader_gateway.process.pause_process();
+  simulator.run_for(kRequestHoldTimeout + 100ms);
+  reader_gateway.process.resume_process();
+  expect_complete_get();
+}
+
 TEST_F(ReadLeaseDrainTest, RebuildNeedsNoRemovedTargetOfALeasedSegment) {
   append_chunks(1);
   delete_during_get(/*transfer_delay=*/10min);

@@ -84,9 +84,11 @@ TEST_F(ThreeDomainKnownIssueTest, FaultsWhileTheLogHoldsTheLastZoneStopDeletes) 
   EXPECT_EQ(retry_request(names.front(), RequestKind::kRead), "");
   const std::string delete_error = retry_request(names.front(), RequestKind::kDelete);
   // An owner cannot refuse a delete that is in its log already, so only the status then has the reason.
-  const std::string reason = delete_error.contains("no reply") ? describe_problems() : delete_error;
+  const bool is_in_log = delete_error.contains("no reply");
+  const std::string reason = is_in_log ? describe_problems() : delete_error;
   // Either the recovery or, after it, the log lacks a zone.
-  const char* expected_reason = reason.contains("have free zones") ? "have free zones" : "has free_zone_count=0";
+  const bool is_log_stalled = is_in_log || delete_error.contains("log is stalled");
+  const char* expected_reason = is_log_stalled ? "have free zones" : "has free_zone_count=0";
   EXPECT_KNOWN_ISSUE("bugs/offline-zones-stop-deletes.md", EXPECT_EQ(delete_error, "") << reason, expected_reason);
 }
 
@@ -221,6 +223,26 @@ TEST_F(HighFillKnownIssueTest, WritesWaitOverTenSecondsAfterAPowerLoss) {
   });
   expect_excessive_wait(20s, kPutInterval);
   cluster.get_client_process().deliver_input([&] { backlog.cancel_tasks(); });
+}
+
+// Twelve targets at 85%. Their 24 zones without live data hardly exceed their reserves.
+class SmallTargetsKnownIssueTest : public LoadKnownIssueTest {
+ protected:
+  static constexpr Duration kPutInterval = 10ms;
+
+  SmallTargetsKnownIssueTest()
+      : LoadKnownIssueTest(make_small_config(/*target_count=*/12, {.zone_count = 160, .zone_capacity_bytes = 512 << 10},
+                                             /*gateway_count=*/6)) {
+    run_task(fill_cluster(0.795));
+    expect_fill_within_promise();
+    run_task(overwrite_objects(10s, kPutInterval));
+    EXPECT_LE(to_seconds(longest_wait), to_seconds(kMaxWait / 2));
+  }
+};
+
+TEST_F(SmallTargetsKnownIssueTest, WritesWaitOverTenSecondsWhileTwoTargetsAreDown) {
+  for (const size_t index : {0, 1}) cluster.cut_power(*cluster.get_nodes(Role::kTarget)[index]);
+  expect_excessive_wait(30s, kPutInterval);
 }
 
 }  // namespace
