@@ -12,7 +12,7 @@
 namespace zonestore {
 
 inline constexpr uint32_t kMinClusterVersion = 1;  // Release 0.3.0, and the data of earlier ones.
-inline constexpr uint32_t kMaxClusterVersion = 2;  // Release 0.4.0.
+inline constexpr uint32_t kMaxClusterVersion = 3;  // Release 0.5.0. Release 0.4.0 has 2.
 
 enum class Feature : uint8_t {
   kKeyMarks,
@@ -30,6 +30,9 @@ enum class Feature : uint8_t {
   kQuotas,
   kDriveReadmission,
   kEvents,
+  kSmallAppendCounts,
+  kBufferedPieces,
+  kRetainedReplicas,
 };
 
 constexpr uint32_t get_required_version(Feature feature) {
@@ -50,6 +53,10 @@ constexpr uint32_t get_required_version(Feature feature) {
     case Feature::kDriveReadmission:
     case Feature::kEvents:
       return 2;
+    case Feature::kSmallAppendCounts:
+    case Feature::kBufferedPieces:
+    case Feature::kRetainedReplicas:
+      return 3;
   }
 }
 
@@ -59,8 +66,8 @@ struct ClusterVersion {
   auto operator<=>(const ClusterVersion&) const = default;
 
   uint32_t number = kMinClusterVersion;
-  // The Unix time at which the cluster got `number`, or 0 if it was created with it. For a range's version, it is the
-  // later time at which that range got it.
+  // The Unix time at which the cluster left version 1, or 0 if it was created with a later one. For a range's version,
+  // it is the later time at which that range left it.
   int64_t finalization_time_ms = 0;
 };
 

@@ -373,7 +373,7 @@ class MutationPlanner {
     }
     object = current;
     object.size += length;
-    if (is_small_append(key_.size(), length) && is_feature_enabled(cluster_version_, Feature::kQuotas))
+    if (is_small_append(key_.size(), length) && is_feature_enabled(cluster_version_, Feature::kSmallAppendCounts))
       ++object.small_append_count;
     set_modification_time(object);
     object.is_appended = current.is_appended || length > 0;  // Closing alone keeps the ETag.
