@@ -17,6 +17,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [connection-sharing.md](connection-sharing.md) | Sockets that grow with nodes, and not with pairs of threads |
 | | [failure-detection.md](failure-detection.md) | Fast failover without false suspicions, with 1,000 nodes on one controller |
 | | [link-failure-detector.md](link-failure-detector.md) | One detector for partitions, packet loss and MTU black holes, and takeovers by better connected controllers |
+| | [missing-copies.md](missing-copies.md) | Unreachable, unheard and crash-looping targets are repaired like dead ones |
 | | [slow-etcd-members.md](slow-etcd-members.md) | Calls to a slow etcd, and replacing its leader |
 | | [overload-after-a-restart.md](overload-after-a-restart.md) | A range moves only if another owner could do better |
 | | [gateway-capacity.md](gateway-capacity.md) | Slow gateways get less load |

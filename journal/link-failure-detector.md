@@ -123,7 +123,7 @@ ready gateway was excluded: `ManyDomainReadinessTest.UnreadyWithOnlyAThirdOfTheD
 - When heavy loss moves from one of two gateways to the other, healthy targets are excluded for a few seconds.
 - At 5 to 7% a gateway is often included again once or twice, because its first exclusion has no hold.
 - A link that is slow but delivers each probe in time is not detected, nor is one whose round trip exceeds 300 ms usable. `stall_timeout` and the starvation detector cover the first case.
-- A target that the controller does not hear stays up with its last report. In a new term it has none, so the status calls it down, while the gateways keep using it.
+- A target that the controller does not hear stayed up with its last report. That now [has a limit](missing-copies.md).
 
 ## Wrong guesses
 

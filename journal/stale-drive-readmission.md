@@ -161,7 +161,10 @@ or by a blocked recovery. 0.3.0 kept those bytes, although no command could read
 
 The earlier options had overlooked that a single fault leaves two other copies, so nothing needs to be read then. A readmission stores `retains_old_replicas` in the superblock, and the drive serves reads and its free zones at once.
 The controller asks all ranges for a second scrub, with the existing `CopyVerifier`, and then ends the retention. If a last copy is damaged, the retention lasts until that segment is repaired, moved or deleted.
-`DeadZoneTest` now passes at both versions, also after a restart of the target, and `MovedTripTest` checks that the retention ends.
+`DeadZoneTest` now passes at versions 1 and 3, also after a restart of the target, and `MovedTripTest` checks that the retention ends.
+
+The retention needs cluster version 3. It had no such condition at first, but a controller of 0.4.0 never ends it, and a gateway of 0.4.0 would complete its scrub without reading a copy.
+So until the finalization, a readmission is that of 0.4.0, and can reset that last copy. `UnfinalizedMovedTripTest` checks that nothing is retained then.
 
 It costs 1 to 3 s. In these simulated runs, each target has 512 zones and is half full, the image follows 3,000 overwrites and lacks 1,000, and 10 PUTs per second continue. Each cell has three seeds, and no write got 507.
 

@@ -83,6 +83,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A full cluster refused the lifecycle rule that would free it](full-cluster-refuses-lifecycle-rule.md)
 - [A full cluster could not record a revocation, so a rebuild undid it](full-cluster-refuses-revocations.md)
 - [At the connection limit, HAProxy aborted every transfer](full-gateway-fails-health-check.md)
+- [Coded segments were not repaired if the domains outside them were full](full-spare-domain-stops-repair.md)
 - [A gateway without etcd voted the healthy one unreachable](gateway-without-etcd-outvotes-the-other.md)
 - [`bench fleet` exceeded `--fill` with large backlogs](generator-exceeds-fill.md)
 - [The generator counted a phase's last slow request as running time](generator-rate-includes-last-request.md)
@@ -211,6 +212,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [No log named the renamed drive file that kept a stale drive](renamed-drive-file-is-not-logged.md)
 - [The upgrade from 0.1.0 refused the last renamed failure domain](renamed-failure-domains-refused.md)
 - [A repair that could not fit filled the smallest failure domain](repair-fills-the-smallest-domain.md)
+- [`repair_rate` delayed the repair of last copies](repair-rate-delays-last-copies.md)
 - [`RepairStarvationTest` depended on the placement of one object](repair-starvation-test-sample.md)
 - [Nothing was repaired above 90% fill, and stale drives were not erased for it](repair-stops-above-ceiling.md)
 - [A gateway whose link was just repaired took the ranges of a healthy owner](repaired-gateway-votes-out-owner.md)
@@ -287,10 +289,12 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Two clocks that were ahead, among 12, expired new objects](two-fast-clocks-expire-objects.md)
 - [A delete that permitted an erasure was dropped afterwards](undecided-delete-permits-an-erasure.md)
 - [A repair that permitted an erasure was dropped afterwards](undecided-repair-permits-an-erasure.md)
+- [A target that the controllers did not hear kept its replicas for ever](unheard-target-hides-lost-drive.md)
 - [After a rebuild, all requests wait for a stopped target that never joined](unjoined-target-is-awaited.md)
 - [The failed drives of an unlisted target were not repaired](unlisted-target-is-not-repaired.md)
 - [With two failure domains, a restarted gateway refused preflights](unlogged-change-disables-cors.md)
 - [The health was `ok` while a replaced etcd member was still a learner](unpromoted-learner-is-healthy.md)
+- [The replicas of an unreachable or crash-looping target were never repaired](unreachable-target-is-never-repaired.md)
 - [A full cluster answered 503 for minutes, with health `ok`](unreclaimable-garbage-prevents-507.md)
 - [The manual admitted etcd versions that lose writes](unsuitable-etcd-versions.md)
 - [During an upgrade, a self-copy in parts got a false 412](upgrade-fails-self-copy-silently.md)

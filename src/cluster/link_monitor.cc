@@ -144,6 +144,7 @@ Task<> LinkMonitor::probe_link(Link& link) {
   report.set_has_answered(!link.failures[0] && !link.failures[1]);
   if (reply) {
     report.set_peer_misses_owners(reply->misses_owners());
+    report.set_peer_boot_id(reply->boot_id());
     options_.on_reply(*reply);
   }
   if (!was_failing && is_failing(report)) {

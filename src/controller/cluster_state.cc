@@ -110,6 +110,8 @@ double LoadMeter::get_load() const {
 void ClusterState::install_node(uint32_t node_id, pb::NodeRecord record, int64_t revision) {
   NodeEntry& node = nodes[node_id];
   if (revision <= node.revision) return;
+  const Member* previous_boot = node.is_target() ? find_value(members, {.node_id = node_id}) : nullptr;
+  const Duration down_duration = previous_boot == nullptr ? Duration() : previous_boot->down_duration;
   if (record.boot_id() != node.record.boot_id()) {
     remove_members(*this, node_id);
     node.boot_time = uptime;
@@ -119,7 +121,7 @@ void ClusterState::install_node(uint32_t node_id, pb::NodeRecord record, int64_t
   node.has_unsaved_watermarks = has_unsaved_watermarks;
   for (MemberId id{.node_id = node_id}; const std::string& address : record.addresses()) {
     if (!address.empty()) {
-      const Member member{.id = id, .role = record.role(), .boot_id = record.boot_id(), .address = address};
+      const Member member{.id = id, .role = record.role(), .boot_id = record.boot_id(), .address = address, .down_duration = down_duration};
       member_index[{node_id, id.thread_index}] = &members.try_emplace(id, member).first->second;
     }
     ++id.thread_index;

@@ -43,6 +43,11 @@ struct ThreadCapacity {
 // A target, or one thread of a gateway, whose threads share their heartbeats. Its times are values of
 // ClusterState::uptime.
 struct Member {
+  // Whether it is down, or is a target whose replicas do not count although it may be running.
+  bool is_out_of_service() const {
+    return liveness == Liveness::kDown || (role == pb::NODE_ROLE_TARGET && (is_excluded || is_unheard || is_departing));
+  }
+
   MemberId id;
   pb::NodeRole role = pb::NODE_ROLE_GATEWAY;
   uint64_t boot_id = 0;
@@ -59,12 +64,15 @@ struct Member {
   bool has_spare_cpu = false;  // The same.
   bool is_reported = false;    // A peer has reported it as unresponsive since its last heartbeat.
   size_t reporter_count = 0;   // The nodes that still do.
+  // The time for which it was out of service, less its time in service since, up to the restart grace period. That of
+  // a target includes its earlier boots, so that neither a crash loop nor a flapping link postpones its repair.
   Duration down_duration{};
   Duration next_probe_time{};
   std::optional<Duration> failed_probe_time;  // The start of the last probe, if it failed.
   bool is_probing = false;
   bool is_mounting = false;        // Its last probe found a target that mounts its drives, and so sends no heartbeat.
   bool is_excluded = false;        // It runs, but the links of its node fail. See select_exclusions().
+  bool is_unheard = false;         // A target whose last report has expired. See unheard_target_timeout.
   bool has_failed_call = false;    // A call of this controller did not reach it. See LinkSampler.
   bool lacks_coordinator = false;  // Its gateway cannot reach etcd, although this controller can.
 

@@ -292,6 +292,7 @@ class StatusBuilder {
     for (MemberId id{.node_id = node_id}; std::cmp_less(id.thread_index, node.record.addresses_size());
          ++id.thread_index) {
       const Member* member = find_value(state_.members, id);
+      if (member != nullptr && member->is_unheard) return "unreachable";
       if (member == nullptr || member->liveness != Liveness::kUp || member->is_departing) return "down";
       if (member->is_excluded) return "unreachable";
     }

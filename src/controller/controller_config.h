@@ -60,6 +60,9 @@ struct ControllerConfig {
   Duration gateway_failure_timeout = 1200ms;
   Duration target_heartbeat_interval = 400ms;
   Duration target_failure_timeout = 2500ms;
+  // How long a target that witnesses reach stays in service without a heartbeat. A better connected standby takes over
+  // sooner.
+  Duration unheard_target_timeout = 10s;
   // How long a target may be down before its replicas count as lost. See get_restart_grace_period() for the default.
   std::optional<Duration> restart_grace_period;
 

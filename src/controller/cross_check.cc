@@ -85,6 +85,7 @@ void CrossCheck::select_silent_nodes() {
   for (const auto& [node_id, member] : members) {
     SilentNode& node = silent_nodes_[node_id];
     node.address = member->address;
+    node.boot_id = member->boot_id;
     node.is_probed = false;
     order.emplace_back(member->reporter_count == 0, std::max(node.answer_time, node.failure_time), node_id);
   }
@@ -210,8 +211,9 @@ Task<> CrossCheck::poll_participant(MemberId id, std::string address, PeerIds pe
 void CrossCheck::record_report(uint32_t node_id, uint32_t peer_id, const pb::LinkReport& report) {
   if (report.probe_count() == 0) return;
   if (SilentNode* node = find_value(silent_nodes_, peer_id)) {
-    if (report.has_answered() && report.address() == node->address) node->answer_time = state_.uptime;
-    if (is_failing(report)) node->failure_time = state_.uptime;
+    const bool is_other_boot = report.peer_boot_id() != 0 && report.peer_boot_id() != node->boot_id;
+    if (report.has_answered() && report.address() == node->address && !is_other_boot) node->answer_time = state_.uptime;
+    if (is_failing(report) || is_other_boot) node->failure_time = state_.uptime;
     // The probes of one stuck thread say nothing about the links of its process.
     const Participant* peer = find_value(participants_, peer_id);
     const Member* member = peer == nullptr ? nullptr : find_value(state_.members, peer->id);

@@ -26,7 +26,7 @@ class CrossCheck {
 
   // Called once per tick.
   void check_suspects();
-  // Returns what the witnesses say about a node with an overdue member.
+  // Returns what the witnesses say about a node with an overdue member. Only its registered boot can be reached.
   Verdict get_verdict(uint32_t node_id) const;
   std::vector<GraphLink> list_links() const;
   // Returns whether the node has been tested for long enough to show a failed link, and none awaits its confirmation.
@@ -59,6 +59,7 @@ class CrossCheck {
   };
   struct SilentNode {
     std::string address;
+    uint64_t boot_id = 0;
     bool is_probed = false;
     std::optional<Duration> answer_time;
     std::optional<Duration> failure_time;

@@ -85,16 +85,12 @@ void FailureDetector::record_heartbeat(Member& member, const pb::HeartbeatReques
 
 void FailureDetector::check_members(Duration elapsed) {
   hears_most_nodes_ = hears_most_nodes();
-  const bool hears_any_node =
-      std::ranges::any_of(state_.members, [&](const auto& entry) { return !state_.is_overdue(entry.second); });
   update_heartbeat_intervals();
   reported_links_.collect_reports(state_);
   cross_check_.check_suspects();
   probe_overdue_members();
   for (auto& [id, member] : state_.members) {
-    if (member.liveness == Liveness::kDown) {
-      if (hears_any_node) member.down_duration += elapsed;
-    } else if (has_timed_out(member)) {
+    if (member.liveness != Liveness::kDown && has_timed_out(member)) {
       ZS_PROBE("controller.heartbeat_timeout");
       set_liveness(member, Liveness::kDown, "its heartbeats stopped");
       // The other threads are overdue unless they were heard recently.
@@ -102,7 +98,50 @@ void FailureDetector::check_members(Duration elapsed) {
     }
   }
   update_exclusions();
+  update_unheard_targets();
+  update_down_durations(elapsed);
   update_gateway_lists();
+}
+
+// A drive of such a target may have failed since its last report. It stays in service only while this controller may be
+// at fault, or while writes need it, in which case repair would have no destination either.
+void FailureDetector::update_unheard_targets() {
+  std::vector<Member*> silent_targets;
+  std::set<std::string_view> heard_domains;
+  for (auto& [id, member] : state_.members) {
+    if (member.role != pb::NODE_ROLE_TARGET) continue;
+    const Duration silence = state_.uptime - member.heartbeat_time.value_or(Duration());
+    if (member.liveness != Liveness::kDown && silence >= state_.config.unheard_target_timeout &&
+        state_.is_overdue(member)) {
+      silent_targets.push_back(&member);
+      continue;
+    }
+    member.is_unheard = false;
+    if (heard_domains.size() == kRequiredFailureDomainCount) continue;
+    const NodeEntry& node = state_.nodes.at(id.node_id);
+    if (get_target_state(state_, id.node_id) == pb::TARGET_STATE_UP && count_writable_zones(node).zone_count > 0)
+      heard_domains.insert(node.failure_domain);
+  }
+  const bool may_be_own_fault = !hears_most_nodes_ || state_.is_congested;
+  for (Member* member : silent_targets) {
+    const bool is_unheard =
+        heard_domains.size() == kRequiredFailureDomainCount && (member->is_unheard || !may_be_own_fault);
+    if (std::exchange(member->is_unheard, is_unheard) || !is_unheard) continue;
+    ZS_PROBE("controller.target_unheard");
+    log_warning("target={} is out of service, because it has sent no heartbeat for unheard_target_timeout={}s",
+                state_.nodes.at(member->id.node_id).record.name(), to_seconds(state_.config.unheard_target_timeout));
+  }
+}
+
+void FailureDetector::update_down_durations(Duration elapsed) {
+  if (std::ranges::all_of(state_.members, [&](const auto& entry) { return state_.is_overdue(entry.second); })) return;
+  for (auto& [id, member] : state_.members) {
+    if (member.is_out_of_service()) {
+      member.down_duration = std::min(member.down_duration + elapsed, get_restart_grace_period(state_, id.node_id));
+    } else if (member.liveness == Liveness::kUp) {
+      member.down_duration = std::max(member.down_duration - elapsed, Duration());
+    }
+  }
 }
 
 // Keeps the heartbeats below max_heartbeat_rate, and below half of that during congestion.
@@ -151,7 +190,7 @@ bool FailureDetector::has_timed_out(const Member& member) const {
   if (silence < timeout) return false;
   const bool is_missed_by_witness = cross_check_.get_verdict(member.id.node_id) == CrossCheck::Verdict::kFailed;
   if (state_.is_congested && !is_missed_by_witness && member.reporter_count < kRequiredReporterCount) return false;
-  // A target still serves its replicas, whereas the ranges of a gateway need the controller.
+  // A target still serves its replicas, whereas the ranges of a gateway need the controller. See also is_unheard.
   if (is_target && is_running_unheard(member)) return false;
   const bool has_failed_probes =
       (is_missed_by_witness || member.reporter_count > 0) && member.failed_probe_time > member.heartbeat_time;
@@ -334,7 +373,6 @@ void FailureDetector::revoke_incarnation(const Member& member) {
 
 void FailureDetector::set_liveness(Member& member, Liveness liveness, std::string_view reason) {
   if (std::exchange(member.liveness, liveness) == liveness) return;
-  member.down_duration = {};
   if (liveness == Liveness::kDown) revoke_incarnation(member);
   if (liveness == Liveness::kUp) member.next_probe_time = state_.uptime;
   log_info("node={} thread_index={} is {}: {}", state_.nodes.at(member.id.node_id).record.name(),

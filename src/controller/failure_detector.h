@@ -39,6 +39,8 @@ class FailureDetector {
   bool has_timed_out(const Member& member) const;
   LinkGraph make_link_graph() const;
   void update_exclusions();
+  void update_unheard_targets();
+  void update_down_durations(Duration elapsed);
   void update_gateway_lists();
   void probe_overdue_members();
   // Does nothing if fewer than `reserved_count` tokens would remain.

@@ -207,6 +207,7 @@ Task<Result<void>> NodeRegistry::load_nodes() {
   }
   for (auto& [id, member] : state_.members) {
     member.liveness = Liveness::kUnknown;
+    if (has_exceeded_grace_period(state_, member)) member.down_duration = get_restart_grace_period(state_, id.node_id);
     state_.member_ids[member.address] = id;
   }
   co_return {};

@@ -66,9 +66,9 @@ Duration get_restart_grace_period(const ClusterState& state, uint32_t node_id) {
 }
 
 bool has_exceeded_grace_period(const ClusterState& state, const Member& member) {
-  if (member.liveness == Liveness::kUp) return false;
+  if (member.liveness == Liveness::kUp && !member.is_out_of_service()) return false;
   return state.nodes.at(member.id.node_id).record.has_exceeded_grace_period() ||
-         (member.liveness == Liveness::kDown &&
+         (member.is_out_of_service() &&
           member.down_duration >= get_restart_grace_period(state, member.id.node_id));
 }
 
@@ -81,19 +81,18 @@ pb::TargetState get_target_state(const ClusterState& state, uint32_t target_id) 
   const pb::NodeRecord& record = state.nodes.at(target_id).record;
   if (record.is_declared_lost() || record.has_exceeded_grace_period()) return pb::TARGET_STATE_LOST;
   const Member& member = state.members.at({.node_id = target_id});
-  if (member.liveness == Liveness::kDown) {
+  if (member.is_out_of_service()) {
     return has_exceeded_grace_period(state, member) ? pb::TARGET_STATE_LOST : pb::TARGET_STATE_DOWN;
   }
   // A controller of 0.2.0 may have let an unlisted target store replicas, whose repair must not await the join.
   if (is_target_joining(state, target_id))
     return has_only_unusable_drives(state, target_id) ? pb::TARGET_STATE_LOST : pb::TARGET_STATE_DOWN;
-  if (member.report_count == 0) return pb::TARGET_STATE_UNKNOWN;
-  return member.is_departing || member.is_excluded ? pb::TARGET_STATE_DOWN : pb::TARGET_STATE_UP;
+  return member.report_count == 0 ? pb::TARGET_STATE_UNKNOWN : pb::TARGET_STATE_UP;
 }
 
 bool is_target_reporting(const ClusterState& state, uint32_t target_id) {
   const Member& member = state.members.at({.node_id = target_id});
-  return member.liveness == Liveness::kUp && member.report_count > 0;
+  return member.liveness == Liveness::kUp && !member.is_unheard && member.report_count > 0;
 }
 
 bool has_only_unusable_drives(const ClusterState& state, uint32_t target_id) {

@@ -7,7 +7,7 @@ namespace zonestore {
 // Unless it is configured, a target is awaited for about as long as copying its data would take, from the time of a
 // process restart up to that of a server's reboot.
 Duration get_restart_grace_period(const ClusterState& state, uint32_t node_id);
-// Whether the member has been down for that long, in this term or an earlier one, and has not returned.
+// Whether the member has been out of service for that long, in this term or an earlier one, and has not returned.
 bool has_exceeded_grace_period(const ClusterState& state, const Member& member);
 // Whether the target counts as down because the other targets' drives do not yet list it. See TargetListPublisher.
 bool is_target_joining(const ClusterState& state, uint32_t target_id);

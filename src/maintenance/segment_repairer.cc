@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "format/redundancy_scheme.h"
 #include "maintenance/backing_compactor.h"
+#include "policy/fill_ceiling.h"
 
 namespace zonestore {
 namespace {
@@ -15,6 +16,8 @@ constexpr double kMinUrgentCopyCount = 4;
 constexpr double kMaxCopyCount = 16;
 constexpr Duration kMinRetryDelay = 200ms;
 constexpr Duration kMaxRetryDelay = 20s;
+// GC may be about to free a zone for a member, which costs far less than a rewrite of its segment.
+constexpr Duration kDestinationTimeout = 5s;
 
 }  // namespace
 
@@ -26,6 +29,7 @@ Task<> SegmentRepairer::run() {
     // A change of the topology may have removed the cause of any failure.
     if (std::exchange(topology_version, scan.topology_version) != scan.topology_version) backoffs_.clear();
     std::erase_if(backoffs_, [&](const auto& entry) { return context_.find_segment(entry.first) == nullptr; });
+    std::erase_if(blocked_times_, [&](const auto& entry) { return context_.find_segment(entry.first) == nullptr; });
     queue_.clear();
     for (const SegmentId segment_id : scan.repairable_ids) enqueue_segment(segment_id);
     if (!queue_.empty()) work_available_.notify_all();
@@ -59,17 +63,34 @@ double SegmentRepairer::get_backlog_share() const {
   return std::clamp(own_count / static_cast<double>(cluster.under_replicated_segments()), equal_share, 1.0);
 }
 
-bool SegmentRepairer::can_start_repair() const {
-  if (queue_.empty()) return false;
+std::optional<TimePoint> SegmentRepairer::get_next_start_time() const {
+  if (queue_.empty()) return std::nullopt;
   const bool is_urgent = ReplacementPlan{.intact_count = queue_.begin()->first}.is_urgent();
   const double count = kCopiesPerTarget * static_cast<double>(context_.view.get_targets().size()) * get_backlog_share();
-  return static_cast<double>(running_count_) < std::clamp(count, is_urgent ? kMinUrgentCopyCount : 1, kMaxCopyCount);
+  if (static_cast<double>(running_count_) >= std::clamp(count, is_urgent ? kMinUrgentCopyCount : 1, kMaxCopyCount))
+    return std::nullopt;
+  return is_urgent ? TimePoint() : next_start_time_;
+}
+
+Duration SegmentRepairer::compute_paced_duration(const pb::Segment& segment) const {
+  if (context_.config.repair_bytes_per_second == 0) return {};
+  const double bytes_per_second = static_cast<double>(context_.config.repair_bytes_per_second) * get_backlog_share() *
+                                  std::max(context_.space.get_cluster_space().gateway_thread_count(), 1U);
+  return std::chrono::ceil<Duration>(static_cast<double>(segment.capacity_bytes()) / bytes_per_second * 1s);
 }
 
 Task<> SegmentRepairer::start_repairs() {
   TaskScope repairs;
   while (true) {
-    while (!can_start_repair()) co_await work_available_.wait();
+    const std::optional<TimePoint> start_time = get_next_start_time();
+    if (!start_time) {
+      co_await work_available_.wait();
+      continue;
+    }
+    if (context_.runtime.get_time() < *start_time) {
+      co_await work_available_.wait_until(context_.runtime, *start_time);
+      continue;
+    }
     ++running_count_;
     repairs.spawn([this, entry = queue_.extract(queue_.begin()).value()]() -> Task<> {
       co_await repair_segment(entry);
@@ -88,22 +109,23 @@ Task<> SegmentRepairer::repair_segment(QueueEntry entry) {
   const ReplacementPlan plan = monitor_.plan_segment(*segment);
   const std::optional<Replacement> replacement = choose_replacement(*segment, plan);
   if (!replacement) {
-    // A coded segment may span every remaining failure domain. Its live records then need a narrower scheme.
-    const auto has_free_domain = [&](int index) {
-      return copier_.choose_destination(*segment, index, [](const TargetInfo&) { return 1; }).has_value();
-    };
-    if (RedundancyScheme(*segment).is_coded() && !plan.replaced_indexes.empty() &&
-        std::ranges::none_of(plan.replaced_indexes, has_free_domain)) {
+    if (needs_narrower_scheme(*segment, plan)) {
       ZS_PROBE("repair.no_free_domain");
       collector_.request_evacuation(segment_id);
     }
     co_return;
   }
+  blocked_times_.erase(segment_id);
 
-  const auto size = static_cast<double>(segment->capacity_bytes());
   const Duration admission_delay = ReplicaCopier::get_admission_delay(*segment);
   const TimePoint start_time = runtime.get_time();
+  const Duration paced_duration = plan.is_urgent() ? Duration() : compute_paced_duration(*segment);
+  next_start_time_ = std::max(next_start_time_, start_time) + paced_duration;
   const Result<void> outcome = co_await copier_.replace_replica(*segment, *replacement);
+  if (!outcome) {
+    next_start_time_ -= paced_duration;
+    work_available_.notify_all();
+  }
   if (has_error(outcome, ErrorCode::kOverloaded)) {
     ZS_PROBE("repair.refused");
     co_await runtime.sleep_for(admission_delay);
@@ -130,11 +152,27 @@ Task<> SegmentRepairer::repair_segment(QueueEntry entry) {
     co_return;
   }
   backoffs_.erase(segment_id);
-  if (plan.is_urgent() || context_.config.repair_bytes_per_second == 0) co_return;
-  const double bytes_per_second = static_cast<double>(context_.config.repair_bytes_per_second) * get_backlog_share() *
-                                  std::max(context_.space.get_cluster_space().gateway_thread_count(), 1U);
-  next_start_time_ = std::max(next_start_time_, start_time) + std::chrono::ceil<Duration>(size / bytes_per_second * 1s);
-  co_await runtime.sleep_until(next_start_time_);
+}
+
+// The failure domains outside a coded segment may be absent or full, while its own have space for its live records.
+bool SegmentRepairer::needs_narrower_scheme(const pb::Segment& segment, const ReplacementPlan& plan) {
+  if (!RedundancyScheme(segment).is_coded() || plan.replaced_indexes.empty()) return false;
+  const auto has_free_domain = [&](int index) {
+    return copier_.choose_destination(segment, index, [](const TargetInfo&) { return 1; }).has_value();
+  };
+  if (std::ranges::none_of(plan.replaced_indexes, has_free_domain)) return true;
+  // A narrower scheme takes more space, so it is no remedy if the whole cluster is full. It can also use the capacity
+  // that is unplaceable at the present width.
+  const pb::ClusterSpace& space = context_.space.get_cluster_space();
+  const bool is_cluster_full = static_cast<double>(space.live_bytes() + space.missing_bytes()) >
+                               kFillCeiling * static_cast<double>(space.capacity_bytes());
+  if ((is_cluster_full && !plan.is_urgent()) ||
+      !context_.targets.get_zones().has_data_zones(segment.coding().data_count())) {
+    blocked_times_.erase(segment.segment_id());
+    return false;
+  }
+  const TimePoint now = context_.runtime.get_time();
+  return now - blocked_times_.try_emplace(segment.segment_id(), now).first->second >= kDestinationTimeout;
 }
 
 Task<> SegmentRepairer::rewrite_segment(SegmentId segment_id, Replacement replacement) {

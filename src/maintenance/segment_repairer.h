@@ -29,10 +29,15 @@ class SegmentRepairer {
 
   void enqueue_segment(SegmentId segment_id);
   double get_backlog_share() const;
-  bool can_start_repair() const;
+  // For the first entry of the queue. Returns nothing if there is none, or if it must wait for a running repair.
+  std::optional<TimePoint> get_next_start_time() const;
+  // The time that a copy of `segment` takes at this range's share of MaintenanceConfig::repair_bytes_per_second.
+  Duration compute_paced_duration(const pb::Segment& segment) const;
   Task<> start_repairs();
   std::optional<Replacement> choose_replacement(const pb::Segment& segment, const ReplacementPlan& plan);
   Task<> repair_segment(QueueEntry entry);
+  // Requires: choose_replacement() has found no destination.
+  bool needs_narrower_scheme(const pb::Segment& segment, const ReplacementPlan& plan);
   Task<> rewrite_segment(SegmentId segment_id, Replacement replacement);
 
   const MaintenanceContext& context_;
@@ -41,8 +46,9 @@ class SegmentRepairer {
   GarbageCollector& collector_;
   std::set<QueueEntry> queue_;
   std::map<SegmentId, Backoff> backoffs_;
+  std::map<SegmentId, TimePoint> blocked_times_;  // Since when a coded segment has had no destination with space.
   size_t running_count_ = 0;
-  TimePoint next_start_time_;  // Under MaintenanceConfig::repair_bytes_per_second.
+  TimePoint next_start_time_;  // Of a repair that is not urgent. See compute_paced_duration().
   Condition work_available_;
 };
 

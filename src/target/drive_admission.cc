@@ -50,7 +50,7 @@ class Admission {
         ZS_PROBE("target.displaced_drive_returned");
         log_info("drive={} serves again: it was current before a readmission", candidate.store->get_name());
         candidate.classification = DriveClassification::kReadmitted;
-        candidate.store->mark_displaced();
+        candidate.store->mark_displaced(record_.announced_version);
         list_unknown_drive(*candidate.store);
       }
       ZS_CO_ASSIGN(state_.replacements_revision, co_await register_replacements());
@@ -81,7 +81,7 @@ class Admission {
                              candidate->classification == DriveClassification::kCurrent;
     if (!is_eligible || !classifier_.can_be_readmitted(*candidate)) co_return {};
     candidate->classification = DriveClassification::kReadmitted;
-    store.mark_rolled_back(candidate->inventory.replica_zones);
+    store.mark_rolled_back(candidate->inventory.replica_zones, record_.announced_version);
     if (state_.absent_drive_ids.contains(store.get_drive_id())) list_unknown_drive(store);
     ZS_CO_TRY(co_await add_drives());
     if (state_.absent_drive_ids.erase(store.get_drive_id()) > 0) state_.absent_drive_ids.insert(kUnknownDriveId);

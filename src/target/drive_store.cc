@@ -45,8 +45,8 @@ Task<Result<void>> DriveStore::format_drive(uint64_t cluster_id) {
   co_return {};
 }
 
-void DriveStore::mark_rolled_back(const std::map<ZoneId, pb::ZoneHeader>& replica_zones) {
-  mark_displaced();
+void DriveStore::mark_rolled_back(const std::map<ZoneId, pb::ZoneHeader>& replica_zones, const ClusterVersion& version) {
+  mark_displaced(version);
   pb::Superblock& superblock = superblock_log_.get_next_superblock();
   superblock.clear_boot_ids_after_loss();
   for (const auto& [zone_id, header] : replica_zones) {
@@ -56,10 +56,11 @@ void DriveStore::mark_rolled_back(const std::map<ZoneId, pb::ZoneHeader>& replic
   std::ranges::sort(*superblock.mutable_damaged_replica_ids());
 }
 
-void DriveStore::mark_displaced() {
+void DriveStore::mark_displaced(const ClusterVersion& version) {
   pb::Superblock& superblock = superblock_log_.get_next_superblock();
   superblock.set_is_rolled_back(true);
-  superblock.set_retains_old_replicas(true);
+  // A controller of release 0.4.0 would never end the retention.
+  if (is_feature_enabled(version, Feature::kRetainedReplicas)) superblock.set_retains_old_replicas(true);
   superblock.set_unidentified_loss(pb::REPLICA_LOSS_DAMAGE);
 }
 

@@ -54,12 +54,13 @@ class DriveStore {
   Task<Result<void>> format_drive(uint64_t cluster_id);
   // For a stale drive. The next superblock says that any missing replica may have existed, and that those in the active
   // `replica_zones` may have had more records. The drive then proves nothing by what it lacks.
-  void mark_rolled_back(const std::map<ZoneId, pb::ZoneHeader>& replica_zones);
+  void mark_rolled_back(const std::map<ZoneId, pb::ZoneHeader>& replica_zones, const ClusterVersion& version);
   // Like that, for contents that were current until a readmission displaced them. They lack only the later replicas.
-  void mark_displaced();
+  void mark_displaced(const ClusterVersion& version);
   // Whether one of those marks applies to the replicas that the boot `boot_id` allocated.
   bool may_have_rolled_back(uint64_t boot_id) const;
-  // From either mark until end_retention(), the replicas of earlier boots must not be reset.
+  // From either mark until end_retention(), the replicas of earlier boots must not be reset. It needs
+  // Feature::kRetainedReplicas in the mark's `version`.
   bool retains_old_replicas() const {
     return is_healthy() && superblock_log_.get_next_superblock().retains_old_replicas();
   }

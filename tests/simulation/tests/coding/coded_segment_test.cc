@@ -61,6 +61,22 @@ TEST_F(CodedSegmentTest, MovesTheLiveRecordsOfASegmentThatSpansEveryRemainingDom
   expect_complete_trip();
 }
 
+TEST_F(CodedSegmentTest, MovesTheLiveRecordsOfASegmentWhoseSpareDomainsAreFull) {
+  Members members = convert_trip();
+  for (Node* target : cluster.get_nodes(Role::kTarget)) {
+    if (std::ranges::any_of(members, [&](const auto& member) { return member.second.target == target; })) continue;
+    target->process.crash_process();
+    disable_empty_zones(*target, /*kept_count=*/2);
+    target->process.start_process();
+    simulator.run_for(5s);
+  }
+  destroy_target(*members.at(0).target);
+  simulator.run_for(60s);
+  EXPECT_GT(probe_counts["repair.no_free_domain"], 0);
+  EXPECT_EQ(durability.find_under_replicated_chunk(), std::nullopt);
+  expect_complete_trip();
+}
+
 // The second pair would leave too few members if the first had not been restored with the right indexes.
 TEST_F(CodedSegmentTest, RepairsTwoDestroyedMembersAndThenSurvivesTwoMore) {
   Members members = convert_trip();

@@ -1,6 +1,7 @@
 
 #include "simulation/runner/coordinator_loss.h"
 #include "simulation/tests/scenario_fixture.h"
+#include "target/target_node.h"
 
 namespace zonestore::simulation {
 namespace {
@@ -455,6 +456,23 @@ TEST_P(DeadZoneTest, LastIntactCopyIsKept) {
 }
 
 INSTANTIATE_TEST_SUITE_P(ClusterVersions, DeadZoneTest, list_cluster_versions());
+
+class UnfinalizedMovedTripTest : public MovedTripTest {
+ protected:
+  UnfinalizedMovedTripTest() : MovedTripTest(get_required_version(Feature::kRetainedReplicas) - 1) {}
+};
+
+// A controller of release 0.4.0 may be active, and would never end a retention.
+TEST_F(UnfinalizedMovedTripTest, ReadmittedDriveRetainsNoReplica) {
+  const Node& target = fail_targets_after_move(/*damages_last_copy=*/false);
+  ASSERT_TRUE(simulator.run_until(
+      [&] { return target.get_reported_state(target.drives.front()) == pb::DRIVE_STATE_STALE; }, 10s));
+  ASSERT_TRUE(simulator.run_until(
+      [&] { return target.get_reported_state(target.drives.front()) == pb::DRIVE_STATE_HEALTHY; }, 30s));
+  EXPECT_FALSE(target.target->make_report().drives(0).retains_old_replicas());
+  run_until_probe("orphans.reset", [](Process&) {});
+  expect_complete_trip();
+}
 
 TEST_F(MovedTripTest, DeadZonesAreResetOnceTheLastCopyHasBeenRead) {
   fail_targets_after_move(/*damages_last_copy=*/false);

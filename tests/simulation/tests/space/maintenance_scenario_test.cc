@@ -184,15 +184,16 @@ TEST_F(MaintenanceScenarioTest, DrainedTargetsCanAllBeStopped) {
 // One repair slot copies a segment in 4 s, and the data is in far fewer ranges than there are gateway threads.
 class RepairRateTest : public MaintenanceScenarioTest {
  protected:
-  static ClusterConfig make_slow_repair_config() {
+  static ClusterConfig make_slow_repair_config(Duration copy_duration) {
     ClusterConfig config = make_config();
     config.gateway_thread_count = 4;
-    config.gateway.maintenance.repair_bytes_per_second = config.geometry.zone_capacity_bytes / 4;
+    config.gateway.maintenance.repair_bytes_per_second = config.geometry.zone_capacity_bytes / (copy_duration / 1s);
     config.controller.balancer.min_thread_load = std::numeric_limits<double>::max();
     return config;
   }
 
-  RepairRateTest() : MaintenanceScenarioTest(make_slow_repair_config()) {}
+  explicit RepairRateTest(Duration copy_duration = 4s)
+      : MaintenanceScenarioTest(make_slow_repair_config(copy_duration)) {}
 };
 
 TEST_F(RepairRateTest, RangeUsesRepairSlotsOfIdleThreads) {
@@ -203,6 +204,30 @@ TEST_F(RepairRateTest, RangeUsesRepairSlotsOfIdleThreads) {
   const auto segment_count = static_cast<int64_t>(get_status().under_replicated_segments());
   ASSERT_GT(segment_count, 30);
   run_task(wait_for_redundancy(segment_count * 1s));
+}
+
+class LowRepairRateTest : public RepairRateTest {
+ protected:
+  LowRepairRateTest() : RepairRateTest(/*copy_duration=*/1000s) {}
+};
+
+TEST_F(LowRepairRateTest, LastCopiesDoNotWaitForPacedRepairs) {
+  run_task(put_objects(0.2, /*overwrites=*/false));
+  const std::vector<Node*>& targets = cluster.get_nodes(Role::kTarget);
+  int repair_count = 0;
+  simulator.on_probe = [&](Process&, std::string_view name) { repair_count += name == "repair.committed" ? 1 : 0; };
+  targets[0]->process.crash_process();
+  simulator.run_for(30s);
+  EXPECT_EQ(std::exchange(repair_count, 0), 1);
+  targets[1]->process.crash_process();
+  simulator.run_for(5s);
+  simulator.on_probe = nullptr;
+  EXPECT_GT(repair_count, 0);
+  const pb::ClusterStatus status = get_status();
+  const auto problem =
+      std::ranges::find(status.problems(), "segments_under_replicated", &pb::ClusterStatus::Problem::code);
+  ASSERT_NE(problem, status.problems().end());
+  EXPECT_THAT(problem->description(), testing::HasSubstr("and 0 have fewer than two"));
 }
 
 }  // namespace
