@@ -112,6 +112,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [quotas.md](quotas.md) | Counting usage on demand, and a bound on a quota's overshoot without a timer |
 | | [events.md](events.md) | Events in the mutation's own record, their bounded backlog, and closing idle trips only in writable time |
 | | [sts.md](sts.md) | Credentials over STS, policies, and revoking a session without a clock |
+| | [revocation-delivery.md](revocation-delivery.md) | Revocations without etcd, after a pause, and with a stuck thread |
 | | [safe-defaults.md](safe-defaults.md) | Revocations, changing the cluster secret, HAProxy and host resources |
 | | [operations.md](operations.md) | Build time, the status page, etcd restarts and operator errors |
 | | [operator-errors.md](operator-errors.md) | Misspelled failure domains, unmounted disks and changed hostnames |

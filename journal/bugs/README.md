@@ -234,6 +234,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A lifecycle rule from an etcd snapshot deleted objects before the halt](restored-rule-deletes-objects.md)
 - [An almost empty cluster answered 507 when its third failure domain returned](returning-domain-answers-507.md)
 - [A replaced node's address made healthy controllers resign](reused-address-causes-resignations.md)
+- [A gateway without etcd, after a pause, or with a stuck thread served revoked credentials](revocation-misses-a-gateway.md)
 - [With many revocations, a new one never applied](revocations-stop-applying.md)
 - [A revocation succeeded although etcd had lost it](revoke-succeeds-after-etcd-loss.md)
 - [A drain onto smaller zones filled the remaining old targets](rewrites-fill-old-targets.md)

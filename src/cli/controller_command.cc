@@ -36,6 +36,7 @@ Result<void> run_controller_with_balancer(Settings settings, const BalancerConfi
                         monitor.add_problems(status);
                         key_monitor.add_problems(status);
                       });
+  key_monitor.register_handlers(node.get_dispatcher());
 
   const auto check_readiness = [&]() -> Task<Result<void>> {
     ZS_CO_TRY(co_await environment.coordinator.read_key(kLeaderKey));

@@ -93,9 +93,13 @@ Task<Result<void>> record_change_on_drives(const KeyCommand& command) {
                                  "to the drives, which it keeps trying");
 }
 
-// A gateway also reports success for an etcd that was restored or rebuilt meanwhile.
-Task<Result<void>> record_revocation_on_drives(KeyCommand& command, std::string id) {
+// Makes the gateways apply the revocation `id`, which etcd has, and records it on the drives.
+Task<Result<void>> complete_revocation(KeyCommand& command, std::string id) {
+  pb::CheckKeysRequest request;
+  request.set_loads_revocations(true);
+  co_await check_gateway_keys(command.environment, command.status, request, "has not confirmed the revocation");
   ZS_CO_TRY(co_await record_change_on_drives(command));
+  // A gateway also reports success for an etcd that was restored or rebuilt meanwhile.
   ZS_CO_ASSIGN(const bool is_stored, co_await command.registry.is_revoked(id));
   // The revocations of expired credentials are pruned.
   if (is_stored ||
@@ -203,7 +207,7 @@ Task<Result<void>> remove_access_key(NodeEnvironment environment, const Settings
   // An earlier command may have removed the key from etcd only.
   ZS_CO_ASSIGN(const bool is_removed, co_await command.registry.is_revoked(access_key_id));
   if (!is_removed) ZS_CO_TRY(co_await command.registry.remove_key(access_key_id));
-  co_return co_await record_revocation_on_drives(command, access_key_id);
+  co_return co_await complete_revocation(command, access_key_id);
 }
 
 Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings& settings, CredentialRequest request,
@@ -239,7 +243,7 @@ Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings&
 Task<Result<void>> revoke_credential(NodeEnvironment environment, const Settings& settings, std::string access_key_id) {
   ZS_CO_ASSIGN(KeyCommand command, co_await start_command(environment, settings));
   ZS_CO_TRY(co_await command.registry.revoke_credentials(access_key_id));
-  co_return co_await record_revocation_on_drives(command, access_key_id);
+  co_return co_await complete_revocation(command, access_key_id);
 }
 
 Task<Result<void>> revoke_session(NodeEnvironment environment, const Settings& settings, std::string session_name) {
@@ -256,11 +260,7 @@ Task<Result<void>> revoke_session(NodeEnvironment environment, const Settings& s
         command, "nothing is revoked, because the revocations on the drives cannot be restored", restore_request));
   }
   ZS_CO_ASSIGN(const uint64_t revision, co_await command.registry.revoke_session(session_name));
-  // Credentials that are issued after this command must not get the previous revision.
-  pb::CheckKeysRequest request;
-  request.set_loads_revocations(true);
-  co_await check_gateway_keys(environment, command.status, request, "applies the revocation only once it reaches etcd");
-  co_return co_await record_revocation_on_drives(
+  co_return co_await complete_revocation(
       command, make_session_revocation_id({.name = session_name, .revision = revision}));
 }
 

@@ -25,6 +25,8 @@ class ControllerNode {
   ~ControllerNode();
 
   bool is_active() const { return active_ != nullptr; }
+  // For the RPC methods that the process serves in addition.
+  RpcDispatcher& get_dispatcher() { return dispatcher_; }
 
  private:
   template <typename Request, typename Response>

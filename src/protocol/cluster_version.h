@@ -30,6 +30,7 @@ enum class Feature : uint8_t {
   kQuotas,
   kDriveReadmission,
   kEvents,
+  kPeerRevocations,
   kSmallAppendCounts,
   kBufferedPieces,
   kRetainedReplicas,
@@ -53,6 +54,7 @@ constexpr uint32_t get_required_version(Feature feature) {
     case Feature::kDriveReadmission:
     case Feature::kEvents:
       return 2;
+    case Feature::kPeerRevocations:
     case Feature::kSmallAppendCounts:
     case Feature::kBufferedPieces:
     case Feature::kRetainedReplicas:

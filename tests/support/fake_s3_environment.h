@@ -125,6 +125,10 @@ struct FakeS3Environment {
     return request;
   }
 
+  std::function<TimePoint()> get_clock() const {
+    return [this] { return runtime.get_time(); };
+  }
+
   // Returns the response body.
   std::string send_request(const FakeRequest& request) {
     FakeExchange exchange(request);
@@ -140,8 +144,9 @@ struct FakeS3Environment {
   EmptyObjectService objects;
   KeyRegistry registry{coordinator, "cluster secret of the tests", {root_key}};
   MemoryRecordStore records{runtime};
-  KeyCache keys;
-  KeyLoader key_loader{runtime, registry, records, keys};
+  KeyCache keys{get_clock()};
+  KeyCacheWriter key_writer{keys};
+  KeyLoader key_loader{runtime, registry, records, key_writer};
   std::unique_ptr<S3Service> service = S3Service::create(runtime, keys, objects, config);
 };
 

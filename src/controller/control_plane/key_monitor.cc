@@ -1,8 +1,8 @@
 #include "controller/control_plane/key_monitor.h"
 
 #include "cluster/coordinator_keys.h"
+#include "cluster/key_log.h"
 #include "controller/status_problem.h"
-#include "protocol/key_check_methods.h"
 
 namespace zonestore {
 namespace {
@@ -14,17 +14,35 @@ constexpr int kMinStaleCheckCount = 3;
 
 }  // namespace
 
-KeyMonitor::KeyMonitor(NodeEnvironment environment) : environment_(environment) { scope_.spawn(watch_gateways()); }
+KeyMonitor::KeyMonitor(NodeEnvironment environment) : environment_(environment) {
+  scope_.spawn(poll_key_log());
+  scope_.spawn(watch_gateways());
+}
+
+void KeyMonitor::register_handlers(RpcDispatcher& dispatcher) {
+  dispatcher.register_handler(kReadKeyLog, [this](const pb::ReadKeyLogRequest& request) {
+    return Result<pb::KeyLog>(answer_key_log_request(log_, request));
+  });
+}
+
+Task<> KeyMonitor::poll_key_log() {
+  while (true) {
+    const Result<CoordinatorEntry> entry = co_await environment_.coordinator.poll_key(kAccessRevisionKey);
+    if (entry && (!log_ || entry->revision != log_->revision())) {
+      if (Result<pb::KeyLog> log = co_await read_key_log(environment_.coordinator)) log_ = *std::move(log);
+    }
+    co_await environment_.runtime.sleep_for(kKeyPollInterval);
+  }
+}
 
 void KeyMonitor::add_problems(pb::ClusterStatus& status) const {
   for (const auto& [name, gateway] : gateways_) {
     if (gateway.stale_check_count < kMinStaleCheckCount) continue;
     add_degrading_problem(
         status,
-        make_problem(
-            "keys_outdated",
-            fmt::format("gateway {} lacks the current access keys and revocations: {}", name, gateway.stale_reason),
-            "Repair its connection to etcd, and any other problem. It may accept revoked credentials."));
+        make_problem("keys_outdated",
+                     fmt::format("gateway {} cannot load the current access keys: {}", name, gateway.stale_reason),
+                     "Repair its connection to etcd, and any other problem. It cannot accept new keys until then."));
   }
 }
 

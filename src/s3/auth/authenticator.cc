@@ -15,7 +15,6 @@ namespace {
 // A miss costs five HMACs, so the cache need not hold a whole fleet.
 constexpr size_t kCacheEntryCount = 4096;
 constexpr size_t kMaxCredentialLength = 256;
-constexpr Duration kKeyCheckInterval = 20ms;
 
 struct SignatureFields {
   std::string_view credential;
@@ -219,12 +218,6 @@ Result<void> check_authentication(const Authentication& authentication, const Ke
 
 Authenticator::Authenticator(Runtime& runtime, const KeyCache& keys)
     : runtime_(runtime), keys_(keys), cache_(kCacheEntryCount) {}
-
-// Another thread may load the keys, so this polls.
-Task<> Authenticator::wait_for_keys(Duration timeout) {
-  const TimePoint deadline = runtime_.get_time() + timeout;
-  while (!keys_.is_loaded() && runtime_.get_time() < deadline) co_await runtime_.sleep_for(kKeyCheckInterval);
-}
 
 Result<std::shared_ptr<const Identity>> Authenticator::derive_identity(const Authentication& authentication,
                                                                        std::string_view session_token) const {

@@ -15,9 +15,6 @@ class Authenticator {
  public:
   Authenticator(Runtime& runtime, const KeyCache& keys);
 
-  bool has_loaded_keys() const { return keys_.is_loaded(); }
-  Task<> wait_for_keys(Duration timeout);
-
   // These set `request.authentication`.
   Result<void> authenticate_request(S3Request& request);
   // The signature covers the body, so this first reads it into `request.sts_body`.

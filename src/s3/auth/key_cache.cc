@@ -10,14 +10,23 @@ namespace zonestore {
 namespace {
 
 constexpr std::string_view kNotLoadedMessage = "the gateway has not loaded the access keys from etcd yet";
+constexpr Duration kLoadTimeout = 4s;
+constexpr Duration kLoadCheckInterval = 20ms;
 
 }  // namespace
+
+Task<> KeyCache::wait_until_current(Runtime& runtime) const {
+  const TimePoint deadline = read_clock_() + kLoadTimeout;
+  while (!is_current() && runtime.get_time() < deadline) co_await runtime.sleep_for(kLoadCheckInterval);
+}
 
 Result<std::string> KeyCache::find_secret(std::string_view access_key_id, std::string_view parent_key_id) const {
   const std::shared_lock lock(mutex_);
   const auto key = secrets_.find(parent_key_id);
-  if (key == secrets_.end() || revocations_.contains_id(access_key_id) || revocations_.contains_id(parent_key_id)) {
-    if (!is_loaded_) return make_error(ErrorCode::kUnavailable, "{}", kNotLoadedMessage);
+  const bool is_revoked = revocations_.contains_id(access_key_id) || revocations_.contains_id(parent_key_id);
+  if (key == secrets_.end() || is_revoked) {
+    if (!is_loaded_ || (lacks_keys_ && !is_revoked))
+      return make_error(ErrorCode::kUnavailable, "{}", kNotLoadedMessage);
     return make_error(S3Error::kInvalidAccessKeyId, "access key id {} is unknown, revoked or lacks its session token",
                       access_key_id);
   }
@@ -25,9 +34,17 @@ Result<std::string> KeyCache::find_secret(std::string_view access_key_id, std::s
 }
 
 Result<void> KeyCache::check_loaded() const {
-  if (is_loaded_) return {};
+  if (is_complete()) return {};
   const std::shared_lock lock(mutex_);
   return make_error(ErrorCode::kUnavailable, "{}{}{}", kNotLoadedMessage, load_error_.empty() ? "" : ": ", load_error_);
+}
+
+Result<void> KeyCache::check_current() const {
+  const bool is_recent = has_recent_check();
+  ZS_TRY(check_loaded());
+  if (is_recent) return {};
+  return make_error(ErrorCode::kUnavailable, "the gateway has not checked for revocations within max_age={}s",
+                    to_seconds(kMaxCheckAge));
 }
 
 Result<void> KeyCache::check_cutoffs(const CredentialScope& scope) const {
@@ -86,6 +103,16 @@ void KeyCache::set_secrets(KeySecrets secrets, bool is_confirmed) {
 void KeyCache::set_load_error(std::string message) {
   const std::scoped_lock lock(mutex_);
   load_error_ = std::move(message);
+}
+
+void KeyCache::set_pending_changes(bool lacks_revocations, bool lacks_keys) {
+  lacks_revocations_ = lacks_revocations;
+  lacks_keys_ = lacks_keys;
+}
+
+void KeyCache::record_check(TimePoint start_time) {
+  const std::scoped_lock lock(mutex_);
+  check_time_ = std::max(check_time_.load(), start_time);
 }
 
 }  // namespace zonestore

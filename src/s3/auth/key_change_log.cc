@@ -1,7 +1,5 @@
 #include "s3/auth/key_change_log.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
 namespace zonestore {
@@ -13,7 +11,7 @@ constexpr int kMaxChangeCount = 128;
 }  // namespace
 
 KeyChangeLog::KeyChangeLog(const CoordinatorEntry& entry)
-    : revision(entry.revision), position(XXH3_64bits_withSeed(entry.value.data(), entry.value.size(), entry.revision)) {
+    : revision(entry.revision), position(compute_log_position(entry.value, entry.revision)) {
   if (entry.value == kUnloggedChange || !list_.ParseFromString(entry.value)) list_.Clear();
 }
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/coordinator.h"
+#include "cluster/key_log.h"
 #include "s3/auth/session_token.pb.h"
 
 namespace zonestore {
@@ -23,6 +23,8 @@ class KeyChangeLog {
   static constexpr const char* kUnloggedChange = "1";
 
   explicit KeyChangeLog(const CoordinatorEntry& entry);
+  explicit KeyChangeLog(const pb::KeyLog& log)
+      : KeyChangeLog(CoordinatorEntry{.value = log.value(), .revision = log.revision()}) {}
 
   KeyChanges list_changes_since(std::optional<uint64_t> earlier_position) const;
   // Returns the value to store by compare-and-swap. `revoked_id` is empty for a key change.

@@ -1,125 +1,141 @@
 #include "s3/auth/key_loader.h"
 
 #include "base/log.h"
+#include "cluster/etcd_client.h"
 
 namespace zonestore {
 namespace {
 
-constexpr Duration kPollInterval = 500ms;
 constexpr Duration kRetryInterval = 200ms;
+constexpr Duration kLoadCheckInterval = 20ms;
+// The peers are asked once the last successful poll of etcd is this old.
+constexpr Duration kMaxPollAge = kKeyPollInterval + kMaxPromptEtcdLatency;
+// A round ends without the peers that take longer. Their replies still apply when they arrive.
+constexpr Duration kMaxPeerRoundDuration = 300ms;
+// After a pause the connections to etcd may be slow, and the peers may have been paused too. So only this many
+// consecutive rounds, during which etcd has not answered either, make an expired cache current again.
+constexpr int kRoundCountAfterExpiry = 4;
 // An election in etcd, or a failover of the first range, is not a problem.
 constexpr Duration kMaxUnreportedAge = 10s;
 
+static_assert(kMaxPollAge < KeyCacheWriter::kTurnTimeout);
+// No request waits if etcd fails, or if the thread with the turn gets stuck.
+static_assert(kMaxPollAge + kMaxPeerRoundDuration < KeyCache::kMaxCheckAge);
+static_assert(kKeyPollInterval + KeyCacheWriter::kTurnTimeout + kRetryInterval + kMaxPromptEtcdLatency <
+              KeyCache::kMaxCheckAge);
+// A gateway that was paused while a command waited for it serves no request before its next check.
+static_assert(KeyCache::kMaxCheckAge <= kKeyCheckTimeout);
+
 }  // namespace
 
-KeyLoader::KeyLoader(Runtime& runtime, KeyRegistry registry, RecordStore& records, KeyCache& cache)
-    : runtime_(runtime),
-      registry_(std::move(registry)),
-      records_(records),
-      cache_(cache),
-      up_to_date_time_(runtime.get_time()) {
-  tasks_.spawn(poll_changes());
+KeyLoader::KeyLoader(Runtime& runtime, KeyRegistry registry, RecordStore& records, KeyCacheWriter& writer,
+                     KeyLogPeers peers)
+    : runtime_(runtime), registry_(std::move(registry)), records_(records), writer_(writer), peers_(std::move(peers)) {
+  tasks_.spawn(poll_etcd());
+  tasks_.spawn(poll_peers());
   tasks_.spawn(reload_changed_keys());
 }
 
 std::string KeyLoader::get_stale_reason() const {
-  if (cache_.is_loaded() && runtime_.get_time() - up_to_date_time_ <= kMaxUnreportedAge) return "";
-  if (!poll_error_.empty()) return poll_error_;
-  return load_error_.empty() ? "it is still reading them from etcd" : load_error_;
+  return writer_.get_stale_reason(runtime_.get_time() - kMaxUnreportedAge);
 }
 
-void KeyLoader::record_result(const Result<void>& result, std::string& last_error) {
-  if (!result && last_error.empty()) {
-    log_warning("cannot refresh access keys and revocations: {}", result.error().message);
-  }
-  last_error = result ? "" : result.error().message;
-}
-
-Task<> KeyLoader::poll_changes() {
+Task<> KeyLoader::poll_etcd() {
   while (true) {
+    while (!renew_turn()) co_await runtime_.sleep_for(kRetryInterval);
     const TimePoint start_time = runtime_.get_time();
     const Result<int64_t> revision = co_await registry_.poll_revision();
     Result<void> result = revision ? Result<void>() : std::unexpected(revision.error());
-    if (revision && (!log_position_ || *revision != log_revision_)) result = co_await apply_change_log();
-    record_result(result, poll_error_);
-    if (result && loaded_key_change_count_ == key_change_count_) up_to_date_time_ = start_time;
-    co_await runtime_.sleep_for(log_position_ ? kPollInterval : kRetryInterval);
+    const std::optional<pb::KeyLog> log = writer_.get_log();
+    if (revision && (!log || *revision != log->revision())) result = co_await apply_change_log();
+    writer_.record_poll(start_time, result);
+    co_await runtime_.sleep_until(start_time + (log || result ? kKeyPollInterval : kRetryInterval));
   }
+}
+
+// It also renews the turn while poll_etcd() waits for a reply.
+Task<> KeyLoader::poll_peers() {
+  KeyCache& cache = writer_.get_cache();
+  int round_count = 0;  // Consecutive.
+  TimePoint start_time = runtime_.get_time();
+  while (true) {
+    const TimePoint previous_start_time = std::exchange(start_time, runtime_.get_time());
+    const bool has_turn = renew_turn();
+    const TimePoint due_time = writer_.get_poll_time() + kMaxPollAge;
+    if (!has_turn || !cache.is_loaded() || start_time < due_time) {
+      round_count = 0;
+      co_await runtime_.sleep_until(std::max(due_time, start_time + kRetryInterval));
+      continue;
+    }
+    for (std::string& address : peers_.list_addresses()) {
+      if (pending_peer_addresses_.insert(address).second) tasks_.spawn(read_peer_log(std::move(address)));
+    }
+    const TimePoint deadline = start_time + kMaxPeerRoundDuration;
+    while (!pending_peer_addresses_.empty() && runtime_.get_time() < deadline)
+      co_await peer_answered_.wait_until(runtime_, deadline);
+    round_count = start_time - previous_start_time > KeyCache::kMaxCheckAge ? 1 : round_count + 1;
+    if (cache.has_recent_check() || round_count >= kRoundCountAfterExpiry) cache.record_check(start_time);
+    co_await runtime_.sleep_until(start_time + kKeyPollInterval);
+  }
+}
+
+Task<> KeyLoader::read_peer_log(std::string address) {
+  pb::ReadKeyLogRequest request;
+  request.set_known_position(get_log_position(writer_.get_log()).value_or(0));
+  const Result<pb::KeyLog> log = co_await peers_.read_log(address, request);
+  if (log && log->revision() != 0) writer_.apply_peer_log(*log);
+  pending_peer_addresses_.erase(address);
+  peer_answered_.notify_all();
 }
 
 Task<Result<void>> KeyLoader::apply_change_log() {
-  const Semaphore::Permit permit = co_await log_mutex_.acquire();
-  ZS_CO_ASSIGN(const KeyChangeLog log, co_await registry_.read_change_log());
-  if (log.position == log_position_) co_return {};
-  const KeyChanges changes = log.list_changes_since(log_position_);
-  cache_.add_revocations(changes.revoked_ids);
-  if (changes.has_gap) ++gap_count_;
-  if (changes.has_gap || changes.has_key_change) {
-    ++key_change_count_;
-    keys_changed_.notify_all();
-  }
-  log_position_ = log.position;
-  log_revision_ = log.revision;
+  const std::optional<uint64_t> earlier_position = get_log_position(writer_.get_log());
+  ZS_CO_ASSIGN(const pb::KeyLog log, co_await registry_.read_versioned_log());
+  writer_.apply_etcd_log(log, earlier_position);
+  log_applied_.notify_all();
   co_return {};
 }
 
+// Another thread may have the turn, so this polls.
 Task<Result<void>> KeyLoader::apply_key_changes() {
   const TimePoint deadline = runtime_.get_time() + kKeyCheckTimeout;
   ZS_CO_TRY(co_await apply_change_log());
-  for (const uint64_t change_count = key_change_count_; loaded_key_change_count_ < change_count;) {
+  for (const uint64_t count = writer_.get_key_change_count(); writer_.get_loaded_key_change_count() < count;) {
     if (runtime_.get_time() >= deadline)
-      co_return make_error(ErrorCode::kTimeout, "the keys are not loaded: {}", load_error_);
-    co_await keys_loaded_.wait_until(runtime_, deadline);
+      co_return make_error(ErrorCode::kTimeout, "the keys are not loaded: {}", writer_.get_stale_reason(deadline));
+    co_await runtime_.sleep_for(kLoadCheckInterval);
   }
   co_return {};
 }
 
 Task<> KeyLoader::reload_changed_keys() {
   while (true) {
-    while (loaded_key_change_count_ == key_change_count_) co_await keys_changed_.wait();
-    const uint64_t change_count = key_change_count_;
+    while (writer_.get_loaded_key_change_count() == writer_.get_key_change_count() || !renew_turn())
+      co_await log_applied_.wait_for(runtime_, kRetryInterval);
     const Result<void> result = co_await load_keys();
-    record_result(result, load_error_);
-    cache_.set_load_error(load_error_);
-    if (result) {
-      loaded_key_change_count_ = change_count;
-      keys_loaded_.notify_all();
-    } else {
-      co_await runtime_.sleep_for(kRetryInterval);
-    }
+    writer_.record_load(result);
+    if (!result) co_await runtime_.sleep_for(kRetryInterval);
   }
 }
 
 Task<Result<void>> KeyLoader::load_keys() {
+  KeyCacheWriter::Load load{.term = term_, .key_change_count = writer_.get_key_change_count()};
   ZS_CO_ASSIGN(KeySet keys, co_await registry_.read_enabled_keys());
-  // A rebuild disables every key, which needs no confirmation.
-  const bool is_rebuilt = keys.rebuild_revision != 0 && keys.rebuild_revision != rebuild_revision_;
-  if (is_rebuilt || !cache_.is_loaded()) cache_.set_secrets(keys.secrets, /*is_confirmed=*/false);
-  if (is_rebuilt) {
-    // If etcd has lost a session's revision, credentials that were issued with it would escape the next revocation.
-    cache_.clear_session_revocations();
-    ++gap_count_;
-  }
+  ZS_CO_TRY(writer_.set_unconfirmed_keys(load, keys));
   ZS_CO_TRY(co_await apply_change_log());
-  if (closed_gap_count_ != gap_count_) ZS_CO_TRY(co_await load_all_revocations());
+  if (writer_.has_gap(load)) {
+    // The pages are no snapshot. What they miss is in the change log, which poll_etcd() follows meanwhile.
+    ZS_CO_TRY(co_await registry_.visit_revocations(
+        [&](std::vector<std::string> ids) { writer_.add_revocations(load, std::move(ids)); }));
+    ZS_CO_TRY(writer_.close_gap(load));
+  }
   ZS_CO_TRY(co_await records_.confirm_coordinator(CatalogDependency::kNoChange));
   ZS_CO_ASSIGN(const int64_t rebuild_revision, co_await registry_.read_rebuild_revision());
   if (rebuild_revision != keys.rebuild_revision) {
     co_return make_error(ErrorCode::kUnavailable, "etcd was rebuilt while the keys were read");
   }
   for (const std::string& id : keys.undecryptable_ids) log_error("{}", describe_undecryptable_key(id));
-  rebuild_revision_ = rebuild_revision;
-  cache_.set_secrets(std::move(keys.secrets), /*is_confirmed=*/true);
-  co_return {};
-}
-
-// The pages are no snapshot. What they miss is in the change log, which poll_changes() follows meanwhile.
-Task<Result<void>> KeyLoader::load_all_revocations() {
-  const uint64_t gap_count = gap_count_;
-  ZS_CO_TRY(co_await registry_.visit_revocations(
-      [this](std::vector<std::string> ids) { cache_.add_revocations(std::move(ids)); }));
-  closed_gap_count_ = gap_count;
-  co_return {};
+  co_return writer_.set_confirmed_keys(load, std::move(keys));
 }
 
 }  // namespace zonestore

@@ -1,25 +1,34 @@
 #pragma once
 
-#include <optional>
+#include <functional>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "gateway/system_records.h"
 #include "protocol/key_check_methods.h"
 #include "runtime/task_scope.h"
-#include "s3/auth/key_cache.h"
-#include "s3/auth/key_registry.h"
+#include "s3/auth/key_cache_writer.h"
 
 namespace zonestore {
 
-// Keeps a KeyCache up to date. While the coordinator is unreachable, the cache keeps its contents.
+// The other nodes that serve kReadKeyLog.
+struct KeyLogPeers {
+  std::function<std::vector<std::string>()> list_addresses = [] { return std::vector<std::string>(); };
+  std::function<Task<Result<pb::KeyLog>>(std::string address, pb::ReadKeyLogRequest)> read_log;
+};
+
+// Keeps a KeyCache up to date. Every thread of a gateway has one, and the one with the turn does the work.
 //
-// A revocation applies as soon as a poll finds it in the change log. A key becomes valid only once all earlier
+// A revocation applies as soon as a poll finds it in the change log. While etcd does not answer promptly, the log comes
+// from the peers, and the cache keeps its contents if none has a newer one. A key becomes valid only once all earlier
 // revocations are loaded, and the drives have confirmed that etcd is neither empty nor restored.
 class KeyLoader {
  public:
-  KeyLoader(Runtime& runtime, KeyRegistry registry, RecordStore& records, KeyCache& cache);
+  KeyLoader(Runtime& runtime, KeyRegistry registry, RecordStore& records, KeyCacheWriter& writer,
+            KeyLogPeers peers = {});
 
-  // Returns why the cache is not loaded or has been out of date for several seconds, or an empty string.
+  // Returns why the cache is not loaded or etcd has not confirmed it for several seconds, or an empty string.
   std::string get_stale_reason() const;
   // Applies the latest revocations, without waiting for the next poll.
   Task<Result<void>> apply_change_log();
@@ -27,34 +36,23 @@ class KeyLoader {
   Task<Result<void>> apply_key_changes();
 
  private:
-  Task<> poll_changes();
+  bool renew_turn() { return writer_.renew_turn(term_, runtime_.get_time()); }
+  Task<> poll_etcd();
+  Task<> poll_peers();
+  Task<> read_peer_log(std::string address);
   Task<> reload_changed_keys();
   Task<Result<void>> load_keys();
-  Task<Result<void>> load_all_revocations();
-  void record_result(const Result<void>& result, std::string& last_error);
 
   Runtime& runtime_;
   KeyRegistry registry_;
   RecordStore& records_;
-  KeyCache& cache_;
+  KeyCacheWriter& writer_;
+  KeyLogPeers peers_;
 
-  Semaphore log_mutex_{1};
-  std::optional<uint64_t> log_position_;  // Up to which the change log is applied.
-  int64_t log_revision_ = 0;
-  // How often the log has lacked `log_position_`, and the count at the start of the last complete
-  // load_all_revocations().
-  uint64_t gap_count_ = 0;
-  uint64_t closed_gap_count_ = 0;
-  // Likewise for all changes that need load_keys().
-  uint64_t key_change_count_ = 0;
-  uint64_t loaded_key_change_count_ = 0;
-  Condition keys_changed_;
-  Condition keys_loaded_;
-  int64_t rebuild_revision_ = 0;  // As of the secrets in the cache.
-
-  TimePoint up_to_date_time_;
-  std::string poll_error_;
-  std::string load_error_;
+  uint64_t term_ = 0;
+  Condition log_applied_;
+  std::set<std::string> pending_peer_addresses_;
+  Condition peer_answered_;
   TaskScope tasks_;
 };
 

@@ -54,6 +54,7 @@ class KeyRegistry {
   // Returns KeyChangeLog::revision. It may be stale.
   Task<Result<int64_t>> poll_revision();
   Task<Result<KeyChangeLog>> read_change_log();
+  Task<Result<pb::KeyLog>> read_versioned_log() { return read_key_log(coordinator_); }
   Task<Result<int64_t>> read_rebuild_revision();
   // Returns pb::ClusterRecord::rebuild_id, which unlike a revision differs between any two rebuilds.
   Task<Result<uint64_t>> read_rebuild_id();

@@ -23,6 +23,7 @@ Result<std::optional<uint64_t>> parse_start_offset(const S3Request& request) {
 
 Result<void> check_follower(const S3Request& request, const ObjectFollower& follower) {
   ZS_TRY(follower.check_version());
+  ZS_TRY(request.context.keys.check_current());
   ZS_TRY(request.check_authorization());
   if (const auto reason = request.objects.get_unready_reason())
     return make_error(ErrorCode::kUnavailable, "{}", *reason);
@@ -59,6 +60,7 @@ Task<Result<void>> stream_appends(S3Request& request, ObjectFollower& follower, 
     // A follower does not count against max_active_requests, or many of them would displace appends.
     ZS_CO_ASSIGN(BufferChain bytes,
                  co_await request.ticket.wait_for_client(read_next_bytes(request, follower, offset, writable_time)));
+    if (!request.context.keys.is_current()) co_await request.context.keys.wait_until_current(request.context.runtime);
     ZS_CO_TRY(check_follower(request, follower));
     if (bytes.empty() && request.exchange.is_abandoned())
       co_return make_error(ErrorCode::kConnectionLost, "the client has closed the connection");

@@ -145,8 +145,9 @@ TEST_F(AuthenticationTest, CoordinatorOutageStopsOnlyGatewayWithoutKeys) {
   coordinator.set_available(false);
   runtime.run_for(10s);
   EXPECT_EQ(send_signed(root_credentials), kAccepted);
-  KeyCache new_keys;
-  const KeyLoader new_loader(runtime, registry, records, new_keys);
+  KeyCache new_keys(get_clock());
+  KeyCacheWriter new_writer(new_keys);
+  const KeyLoader new_loader(runtime, registry, records, new_writer);
   service = S3Service::create(runtime, new_keys, objects, config);
   EXPECT_EQ(send_signed(root_credentials), "SlowDown");
   EXPECT_TRUE(service->get_unready_reason());

@@ -113,8 +113,9 @@ TEST_F(RevocationTest, EmptyEtcdChangesNothingOnARunningGateway) {
 
 TEST_F(RevocationTest, GatewayLoadsNoKeyUntilTheDrivesConfirmEtcd) {
   records.is_halted = true;
-  KeyCache new_keys;
-  const KeyLoader new_loader(runtime, registry, records, new_keys);
+  KeyCache new_keys(get_clock());
+  KeyCacheWriter new_writer(new_keys);
+  const KeyLoader new_loader(runtime, registry, records, new_writer);
   runtime.run_for(5s);
   EXPECT_FALSE(new_keys.is_loaded());
   EXPECT_EQ(new_loader.get_stale_reason(), "the cluster is halted");
@@ -232,7 +233,7 @@ class RevocationSummaryTest : public RevocationTest {
     synchronize_records();
     service.reset();
     loader_.reset();
-    loader_.emplace(runtime, registry, records, cache_.emplace());
+    loader_.emplace(runtime, registry, records, writer_.emplace(cache_.emplace(get_clock())));
     service = S3Service::create(runtime, *cache_, objects, config);
   }
 
@@ -247,6 +248,7 @@ class RevocationSummaryTest : public RevocationTest {
  private:
   uint64_t rebuild_count_ = 0;
   std::optional<KeyCache> cache_;
+  std::optional<KeyCacheWriter> writer_;
   std::optional<KeyLoader> loader_;
 };
 
@@ -351,8 +353,9 @@ TEST_F(RevocationTest, PrunedCredentialsStayInvalidWhenTheClockGoesBack) {
 
   runtime.start_time += 31h;
   EXPECT_FALSE(is_accepted(pruned));
-  KeyCache new_keys;
-  const KeyLoader new_loader(runtime, registry, records, new_keys);
+  KeyCache new_keys(get_clock());
+  KeyCacheWriter new_writer(new_keys);
+  const KeyLoader new_loader(runtime, registry, records, new_writer);
   service = S3Service::create(runtime, new_keys, objects, config);
   EXPECT_FALSE(is_accepted(pruned));
   EXPECT_TRUE(is_accepted(valid));

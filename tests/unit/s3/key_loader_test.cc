@@ -1,0 +1,199 @@
+#include "s3/auth/key_loader.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/coordinator_keys.h"
+#include "support/fake_s3_environment.h"
+
+namespace zonestore {
+namespace {
+
+// One thread's connection to etcd.
+class EtcdLink : public Coordinator {
+ public:
+  EtcdLink(Runtime& runtime, Coordinator& etcd) : runtime_(runtime), etcd_(etcd) {}
+
+  Task<Result<CoordinatorEntry>> read_key(std::string key) override { return forward_call(etcd_.read_key(key)); }
+  Task<Result<std::vector<CoordinatorEntry>>> read_prefix(std::string prefix) override {
+    return forward_call(etcd_.read_prefix(prefix));
+  }
+  Task<Result<int64_t>> commit_transaction(CoordinatorTransaction transaction) override {
+    return forward_call(etcd_.commit_transaction(transaction));
+  }
+
+  bool is_connected = true;
+  Duration latency = 1ms;
+
+ private:
+  template <typename T>
+  Task<Result<T>> forward_call(Task<Result<T>> call) {
+    co_await runtime_.sleep_for(is_connected ? latency : 5s);
+    if (!is_connected) co_return make_error(ErrorCode::kTimeout, "etcd is unreachable");
+    co_return co_await call;
+  }
+
+  Runtime& runtime_;
+  Coordinator& etcd_;
+};
+
+// The gateway under test has its own link to etcd. Its peers are that of FakeS3Environment, and one that is down.
+class KeyLoaderTest : public testing::Test, public FakeS3Environment {
+ protected:
+  KeyLoaderTest() {
+    start_loader(first_thread_);
+    service = S3Service::create(runtime, cache_, objects, config);
+    runtime.run_for(1s);
+  }
+  ~KeyLoaderTest() override { service.reset(); }
+
+  void start_loader(std::optional<KeyLoader>& loader) {
+    const auto read_log = [this](std::string address, pb::ReadKeyLogRequest request) -> Task<Result<pb::KeyLog>> {
+      co_await runtime.sleep_for(address == "up" ? peer_latency_ : kReadKeyLogTimeout);
+      if (address != "up") co_return make_error(ErrorCode::kTimeout, "the peer is down");
+      co_return answer_key_log_request(frozen_peer_log_ ? frozen_peer_log_ : key_writer.get_log(), request);
+    };
+    loader.emplace(runtime, KeyRegistry(link_, "cluster secret of the tests", {root_key}), records, writer_,
+                   KeyLogPeers{[] { return std::vector<std::string>{"down", "up"}; }, read_log});
+  }
+
+  Credentials revoke_new_credentials() {
+    const CredentialScope scope{
+        .bucket = "bucket", .actions = kActionRead, .expiration_unix_s = kExampleTimeSeconds + 3600};
+    Credentials credentials = issue_credentials(root_key, scope).value();
+    EXPECT_TRUE(runtime.run_task(registry.revoke_credentials(credentials.access_key_id)));
+    return credentials;
+  }
+
+  std::string get_error_code(const Credentials& credentials) {
+    const std::string body = send_request(sign_request({}, credentials));
+    const size_t start = body.find("<Code>") + std::string_view("<Code>").size();
+    return body.substr(start, body.find("</Code>") - start);
+  }
+
+  void expect_no_waits(Duration duration) {
+    for (const TimePoint end_time = runtime.get_time() + duration; runtime.get_time() < end_time;) {
+      ASSERT_TRUE(cache_.is_current());
+      runtime.run_for(10ms);
+    }
+  }
+
+  static constexpr const char* kAccepted = "NoSuchBucket";
+  static constexpr const char* kRevoked = "InvalidAccessKeyId";
+  static constexpr const char* kRetryable = "SlowDown";
+
+  EtcdLink link_{runtime, coordinator};
+  Duration peer_latency_ = 1ms;
+  std::optional<pb::KeyLog> frozen_peer_log_;
+  KeyCache cache_{get_clock()};
+  KeyCacheWriter writer_{cache_};
+  std::optional<KeyLoader> first_thread_;
+  std::optional<KeyLoader> second_thread_;
+};
+
+TEST_F(KeyLoaderTest, GatewayWithoutEtcdLearnsRevocationsFromAPeer) {
+  link_.is_connected = false;
+  for (const Duration latency : {1ms, 2000ms}) {
+    peer_latency_ = latency;
+    const Credentials revoked = revoke_new_credentials();
+    expect_no_waits(1100ms + latency);
+    EXPECT_EQ(get_error_code(revoked), kRevoked);
+    EXPECT_EQ(get_error_code(root_credentials), kAccepted);
+  }
+}
+
+TEST_F(KeyLoaderTest, RevocationSpreadsAfterEtcdHasLostItsMajority) {
+  const Credentials revoked = revoke_new_credentials();
+  link_.is_connected = false;
+  ASSERT_TRUE(runtime.run_task(key_loader.apply_change_log()));
+  coordinator.set_available(false);
+  expect_no_waits(1min);
+  EXPECT_EQ(get_error_code(revoked), kRevoked);
+  EXPECT_EQ(get_error_code(root_credentials), kAccepted);
+}
+
+TEST_F(KeyLoaderTest, GatewayRefusesRequestsWhileItLacksRevocationsThatHaveLeftTheLog) {
+  link_.is_connected = false;
+  frozen_peer_log_ = key_writer.get_log();
+  const Credentials revoked = revoke_new_credentials();
+  for (int index = 0; index < 130; ++index) revoke_new_credentials();
+  frozen_peer_log_.reset();
+  runtime.run_for(2s);
+  EXPECT_EQ(get_error_code(revoked), kRetryable);
+  EXPECT_TRUE(service->get_unready_reason());
+  link_.is_connected = true;
+  runtime.run_for(6s);
+  EXPECT_EQ(get_error_code(revoked), kRevoked);
+  EXPECT_EQ(get_error_code(root_credentials), kAccepted);
+}
+
+TEST_F(KeyLoaderTest, KeyThatOnlyPeersHaveLoadedGetsARetryableError) {
+  link_.is_connected = false;
+  const AccessKey added = runtime.run_task(registry.add_key()).value();
+  runtime.run_for(2s);
+  EXPECT_EQ(get_error_code({.access_key_id = added.access_key_id, .secret_access_key = added.secret_access_key}),
+            kRetryable);
+  EXPECT_EQ(get_error_code(root_credentials), kAccepted);
+}
+
+TEST_F(KeyLoaderTest, OlderPeerChangesNothing) {
+  for (int index = 0; index < 10; ++index) revoke_new_credentials();
+  runtime.run_for(1s);
+  frozen_peer_log_ = key_writer.get_log();
+  // A rebuilt etcd starts again at low revisions.
+  coordinator.get_state() = {};
+  ASSERT_TRUE(coordinator.get_state().commit_transaction({.writes = {{kRebuildKey, "7"}, {kAccessRevisionKey, "1"}}}));
+  ASSERT_TRUE(runtime.run_task(registry.enable_key(kExampleKeyId)));
+  runtime.run_for(1s);
+  ASSERT_GT(frozen_peer_log_.value_or(pb::KeyLog()).revision(), coordinator.get_entry(kAccessRevisionKey).revision);
+  link_.is_connected = false;
+  expect_no_waits(10s);
+}
+
+TEST_F(KeyLoaderTest, ResumedGatewayChecksBeforeItServes) {
+  frozen_peer_log_ = key_writer.get_log();  // The peer was paused too.
+  link_.latency = 600ms;
+  runtime.run_for(3s);
+  for (int index = 0; index < 20; ++index) {
+    const Credentials revoked = revoke_new_credentials();
+    runtime.skip_time(KeyCache::kMaxCheckAge);
+    ASSERT_EQ(get_error_code(revoked), kRevoked) << index;
+    runtime.run_for(3s + (index * 50ms));
+  }
+}
+
+TEST_F(KeyLoaderTest, ResumedGatewayWithoutEtcdAsksItsPeersAndServes) {
+  link_.is_connected = false;
+  const Credentials revoked = revoke_new_credentials();
+  ASSERT_TRUE(runtime.run_task(key_loader.apply_change_log()));
+  runtime.skip_time(10s);
+  EXPECT_EQ(get_error_code(revoked), kRevoked);
+  EXPECT_EQ(get_error_code(root_credentials), kAccepted);
+}
+
+TEST_F(KeyLoaderTest, AnotherThreadTakesOverFromAStuckOne) {
+  start_loader(second_thread_);
+  runtime.run_for(1s);
+  first_thread_.reset();
+  const Credentials revoked = revoke_new_credentials();
+  const AccessKey added = runtime.run_task(registry.add_key()).value();
+  expect_no_waits(1300ms);
+  EXPECT_EQ(get_error_code(revoked), kRevoked);
+  EXPECT_EQ(get_error_code({.access_key_id = added.access_key_id, .secret_access_key = added.secret_access_key}),
+            kAccepted);
+}
+
+TEST_F(KeyLoaderTest, ThreadThatWasStuckCannotStoreOldKeys) {
+  first_thread_.reset();
+  runtime.run_for(KeyCacheWriter::kTurnTimeout);
+  KeyCacheWriter::Load load;
+  ASSERT_TRUE(writer_.renew_turn(load.term, runtime.get_time()));
+  const KeySet old_keys = runtime.run_task(registry.read_enabled_keys()).value();
+  start_loader(second_thread_);
+  ASSERT_TRUE(coordinator.get_state().commit_transaction({.writes = {{kRebuildKey, "7"}, {kAccessRevisionKey, "1"}}}));
+  runtime.run_for(2s);
+  EXPECT_TRUE(has_error(writer_.set_confirmed_keys(load, old_keys), ErrorCode::kFenced));
+  EXPECT_EQ(get_error_code(root_credentials), kRevoked);
+}
+
+}  // namespace
+}  // namespace zonestore
