@@ -12,6 +12,7 @@ namespace zonestore {
 namespace {
 
 constexpr uint64_t kMinCopyBytes = uint64_t{2} << 20;
+// Smaller chunks are merged. A copy has no count of small appends, so no quota would charge their overhead.
 constexpr uint64_t kMinMeanChunkBytes = uint64_t{16} << 10;
 
 // Returns the chunks from `first_index` to before `end_index`, with only their segments.
@@ -31,6 +32,12 @@ pb::ChunkPage slice_page(const pb::ChunkPage& page, int first_index, int end_ind
   return slice;
 }
 
+std::vector<uint32_t> divide_into_chunks(uint64_t length) {
+  std::vector<uint32_t> lengths(length / kMaxRecordPayloadSize, kMaxRecordPayloadSize);
+  if (const uint64_t remainder = length % kMaxRecordPayloadSize; remainder > 0) lengths.push_back(remainder);
+  return lengths;
+}
+
 }  // namespace
 
 bool BodyCopier::is_worthwhile(const ObjectReader& source) {
@@ -42,6 +49,13 @@ Task<Result<void>> BodyCopier::stage_body() {
   const uint64_t end_offset = source_.get_end_offset();
   for (uint64_t offset = source_.get_start_offset(); offset < end_offset && outcome_;) {
     ZS_CO_ASSIGN(const pb::ChunkPage page, co_await source_.locate_chunks(offset));
+    const uint64_t page_bytes = std::accumulate(page.lengths().begin(), page.lengths().end(), uint64_t{0});
+    if (page_bytes < page.lengths_size() * kMinMeanChunkBytes) {
+      const uint64_t length = std::min(page.first_offset() + page_bytes, end_offset) - offset;
+      co_await start_task(send_chunks(offset, divide_into_chunks(length)));
+      offset += length;
+      continue;
+    }
     uint64_t chunk_offset = page.first_offset();
     for (int index = 0; index < page.lengths_size() && outcome_; offset = std::min(chunk_offset, end_offset)) {
       const int first_index = index;
