@@ -21,8 +21,12 @@ def create_sts_client(endpoint: str, credentials: Mapping[str, str], **config: A
 
 
 def make_policy(bucket: str, prefix: str, *actions: str) -> str:
-    statement = {"Effect": "Allow", "Action": actions, "Resource": f"arn:aws:s3:::{bucket}/{prefix}*"}
-    return json.dumps({"Version": "2012-10-17", "Statement": [statement]})
+    arn = f"arn:aws:s3:::{bucket}"
+    statements: list[dict[str, object]] = [{"Effect": "Allow", "Action": actions, "Resource": f"{arn}/{prefix}*"}]
+    if "s3:ListBucket" in actions:
+        condition = {"StringLike": {"s3:prefix": f"{prefix}*"}}
+        statements.append({"Effect": "Allow", "Action": "s3:ListBucket", "Resource": arn, "Condition": condition})
+    return json.dumps({"Version": "2012-10-17", "Statement": statements})
 
 
 def assume_role(sts: Any, session_name: str, policy: str, **arguments: Any) -> dict[str, str]:

@@ -139,7 +139,8 @@ Result<void> add_grant(CredentialScope& scope, std::string_view bucket, std::str
   return {};
 }
 
-Result<void> add_statement(CredentialScope& scope, const Json& statement) {
+// Returns the statement's actions. As in IAM, s3:ListBucket applies only to a Resource that is a bucket.
+Result<uint32_t> add_statement(CredentialScope& scope, const Json& statement) {
   ZS_TRY(check_members(statement, "a statement", {"Sid", "Effect", "Action", "Resource", "Condition"}));
   if (const auto effect = statement.find("Effect"); effect == statement.end() || *effect != "Allow")
     return make_policy_error("the Effect of every statement must be Allow");
@@ -157,13 +158,13 @@ Result<void> add_statement(CredentialScope& scope, const Json& statement) {
       return make_policy_error("Resource '{}' must be {}BUCKET/PREFIX*", resource, kArnPrefix);
     if (!is_bucket) {
       ZS_ASSIGN(const std::string_view prefix, parse_key_pattern(pattern));
-      ZS_TRY(add_grant(scope, bucket, prefix, actions));
+      if (actions != kActionList) ZS_TRY(add_grant(scope, bucket, prefix, actions & ~kActionList));
       names_objects = true;
-    }
-    if ((actions & kActionList) != 0 && (is_bucket || listing_prefix))
+    } else if ((actions & kActionList) != 0) {
       ZS_TRY(add_grant(scope, bucket, listing_prefix.value_or(""), kActionList));
+    }
   }
-  if (names_objects || actions == kActionList) return {};
+  if (names_objects || actions == kActionList) return actions;
   return make_policy_error("actions other than s3:ListBucket need a Resource {}BUCKET/PREFIX*", kArnPrefix);
 }
 
@@ -178,8 +179,16 @@ Result<CredentialScope> parse_session_policy(std::string_view text) {
   }
   ZS_ASSIGN(const std::vector<const Json*> statements, list_values(policy, "Statement"));
   CredentialScope scope;
-  for (const Json* statement : statements) ZS_TRY(add_statement(scope, *statement));
-  return scope;
+  uint32_t named_actions = 0;
+  for (const Json* statement : statements) {
+    ZS_ASSIGN(const uint32_t actions, add_statement(scope, *statement));
+    named_actions |= actions;
+  }
+  if (named_actions == scope.actions) return scope;
+  return make_policy_error(
+      "s3:ListBucket needs the Resource {}BUCKET. To list only a prefix, give it its own statement with a StringLike "
+      "condition on s3:prefix",
+      kArnPrefix);
 }
 
 }  // namespace zonestore

@@ -42,13 +42,24 @@ std::string make_listing(std::string_view patterns, std::string_view actions = "
 TEST(SessionPolicyTest, EachActionSelectsOneScopedAction) {
   for (const auto& [name, action] : {std::pair{"'zonestore:AppendObject'", kActionAppend},
                                      {"'S3:getobject'", kActionRead},
-                                     {"'s3:ListBucket'", kActionList},
                                      {"'s3:PutObject'", kActionWrite},
                                      {"'s3:DeleteObject'", kActionDelete},
                                      {"'s3:PutObjectLegalHold'", kActionHold}}) {
     EXPECT_EQ(describe_statements(make_statement(name, "'arn:aws:s3:::trips/a/b/*'")),
               fmt::format("trips/a/b/:{}", action));
   }
+}
+
+TEST(SessionPolicyTest, OnlyABucketResourceAllowsListings) {
+  EXPECT_EQ(describe_statements(make_listing("'a/b/*'")), fmt::format("trips/a/b/:{}", uint32_t{kActionList}));
+  const std::string resource = "'arn:aws:s3:::trips/a/*'";
+  const std::string both_actions = make_statement("'s3:GetObject','s3:ListBucket'", resource);
+  for (const std::string& statement :
+       {both_actions, make_statement("'s3:ListBucket'", "'arn:aws:s3:::trips/*'"),
+        make_statement("'s3:ListBucket'", resource, ",'Condition':{'StringLike':{'s3:prefix':'a/*'}}")}) {
+    EXPECT_THAT(describe_statements(statement), HasSubstr("s3:ListBucket needs the Resource")) << statement;
+  }
+  EXPECT_EQ(describe_statements(both_actions + "," + make_listing("'a/*'")), "trips/a/:3");
 }
 
 TEST(SessionPolicyTest, AcceptsUsualFormsOfOneScope) {
