@@ -30,7 +30,18 @@ The helper still writes at once, because a gateway may never start again, or sta
 
 **Tests.** `test_next_start_completes_the_access_log_after_a_kill_of_both_processes` and `LineQueueTest`.
 
+## The log was never synchronized
+
+**Found by** reading the code for a way to shorten the loss at a power failure. The manual promised 50 ms, but the writer only flushed to the page cache, which Linux writes back after about 30 s.
+
+**Fix.** The writer's thread calls `fdatasync` after each batch, and synchronizes the directory when it opens a file. No request waits for that.
+
+**Cost.** Up to 20 synchronizations per second on a gateway that logs requests. A kill during one repeats that batch.
+
+**Test.** `test_line_of_the_access_log_is_synchronized`, which traces the system calls. No test cuts the power.
+
 ## What remains
 
 The lines are lost with `/dev/shm`, as in a power loss. No fix exists: while the disk is blocked, a request must either wait or complete without a stored line.
+Waiting would let one gateway's log disk stop reads, and add a synchronization to each. A copy of each line on another host would add a round trip to each, and a new service.
 `test_request_that_precedes_the_loss_of_all_memory_is_in_the_access_log` is the expected failure.

@@ -1,10 +1,14 @@
 #include "s3/access_log.h"
 
+#include <fcntl.h>
 #include <fmt/compile.h>
 #include <spdlog/sinks/rotating_file_sink.h>
+#include <unistd.h>
 
+#include <filesystem>
 #include <utility>
 
+#include "base/file_descriptor.h"
 #include "base/log.h"
 #include "runtime/socket_address.h"
 #include "s3/text.h"
@@ -29,15 +33,27 @@ void append_field(std::string& line, std::string_view name, std::string_view val
   append_percent_encoded(line, value, /*keep_slashes=*/true);
 }
 
+// Otherwise a power loss would take the lines of about 30 s. A destination such as a pipe cannot be synchronized.
+bool synchronize_file(int descriptor) { return fdatasync(descriptor) == 0 || errno == EINVAL || errno == EROFS; }
+
 // It throws spdlog_ex.
 BackgroundWriter::WriteFunction open_rotating_file(const std::string& path, size_t rotated_file_count) {
-  auto sink = std::make_shared<spdlog::sinks::rotating_file_sink_st>(path, kMaxFileSize, rotated_file_count);
+  const auto descriptor = std::make_shared<int>(-1);
+  spdlog::file_event_handlers handlers;
+  handlers.after_open = [descriptor](const std::filesystem::path& opened_path, std::FILE* file) {
+    *descriptor = fileno(file);
+    const FileDescriptor directory(open((opened_path.parent_path() / ".").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (directory.is_open()) std::ignore = fsync(directory.get());
+  };
+  auto sink = std::make_shared<spdlog::sinks::rotating_file_sink_st>(path, kMaxFileSize, rotated_file_count,
+                                                                     /*rotate_on_open=*/false, handlers);
   sink->set_pattern("%v");
-  return [sink, has_failed = false](std::string_view lines) mutable {
+  return [sink, descriptor, has_failed = false](std::string_view lines) mutable {
     try {
       lines.remove_suffix(1);  // The sink ends the last line.
       sink->log({"access", spdlog::level::info, spdlog::string_view_t(lines)});
       sink->flush();
+      if (!synchronize_file(*descriptor)) throw spdlog::spdlog_ex("fdatasync", errno);
       has_failed = false;
     } catch (const spdlog::spdlog_ex& exception) {
       if (!std::exchange(has_failed, true)) log_error("cannot write the access log: {}", exception.what());
