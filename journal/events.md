@@ -59,8 +59,8 @@ while empty objects filled the cluster, and the deletion of all of them had no e
 
 ## Webhooks
 
-They are one system record on the drives, so a rebuild needs no code for them, and a cluster without events never reads them. The secret is stored as it is. Deriving it from the cluster secret would have changed it at each rotation, and
-whoever reads the drives has the footage anyway. The signature follows Standard Webhooks, for which receivers have libraries.
+They are one system record on the drives, so a rebuild needs no code for them, and a cluster without events never reads them. The secret was stored as it is, and is [encrypted since 0.5.0](bugs/webhook-secret-is-unencrypted.md).
+Deriving it from the cluster secret would have changed it at each rotation. The signature follows Standard Webhooks, for which receivers have libraries.
 
 Rules and events refer to a webhook by its name and a random id. With the name alone, `remove` and `add` within one retry delay sent the discarded backlog to the new URL.
 

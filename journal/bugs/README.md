@@ -101,6 +101,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Elements and headers that restrict an operation were ignored](ignored-conditions.md)
 - [An interrupted restore dropped the closed state, and its guard refused newer objects](interrupted-restore-drops-closed-state.md)
 - [The next backup copied an interrupted restore over the complete object](interrupted-restore-replaces-backup.md)
+- [A quota whose prefix had an invisible character limited nothing](invisible-prefix-limits-nothing.md)
 - [A target that could not reach other targets blocked a failover](isolated-target-blocks-recovery.md)
 - [`key` and `credential` commands were slow with two failure domains](key-commands-wait-for-three-domains.md)
 - [`key list` confirmed a change of the cluster secret without storing the keys](key-list-misses-unrestarted-gateway.md)
@@ -116,6 +117,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [An abandoned PUT or DELETE executed if its close directly followed it](late-mutation-behind-its-close.md)
 - [A rehearsal's copy was admitted after a rebuild](late-rehearsal-copy-is-admitted.md)
 - [A target that started as a rebuild ended refused its own drive](late-target-refuses-its-drive.md)
+- [Options read a number with a leading zero as octal](leading-zero-is-octal.md)
 - [A leased dead segment kept a stale drive](leased-segment-keeps-a-stale-drive.md)
 - [The lifecycle scan stalled a range with many deleted trips](lifecycle-scan-of-deleted-trips.md)
 - [ListBuckets parsed and copied the settings of every bucket](list-buckets-copies-settings.md)
@@ -139,6 +141,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [After a change of term, responses did not name the owner](new-term-omits-owner-names.md)
 - [Behind nginx, an abandoned append followed a later DELETE](nginx-executes-abandoned-append.md)
 - [nginx executed a mutation twice when a gateway died](nginx-repeats-mutations.md)
+- [`s3:ListBucket` on an object's ARN allowed listings](object-arn-grants-listing.md)
 - [A zone that went offline during the mount failed its drive](offline-zone-fails-the-mount.md)
 - [Empty zones that go offline count as free (open)](offline-zones-count-as-free.md)
 - [Offline zones stop deletes on a full cluster (open)](offline-zones-stop-deletes.md)
@@ -232,6 +235,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A root from an etcd snapshot crashed its owner instead of halting the cluster](restored-root-crashes-the-owner.md)
 - [A root from an etcd snapshot served without its tail, and reset live data](restored-root-misses-reset-tail.md)
 - [A lifecycle rule from an etcd snapshot deleted objects before the halt](restored-rule-deletes-objects.md)
+- [Append-only credentials can test guesses of stored bytes (a limit)](retry-reveals-stored-bytes.md)
 - [An almost empty cluster answered 507 when its third failure domain returned](returning-domain-answers-507.md)
 - [A replaced node's address made healthy controllers resign](reused-address-causes-resignations.md)
 - [A gateway without etcd, after a pause, or with a stuck thread served revoked credentials](revocation-misses-a-gateway.md)
@@ -282,6 +286,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Tags used up a full cluster's reserve, and no DELETE succeeded again](tags-block-deletes.md)
 - [The key of TLS session tickets was never replaced](ticket-key-never-replaced.md)
 - [A timeout cancelled a superblock write, and the drive stayed stalled until a restart](timeout-cancels-superblock-write.md)
+- [Tiny appends filled a cluster within a quota](tiny-appends-evade-a-quota.md)
 - [Bodies of tiny chunks stalled a gateway](tiny-chunks-stall-gateway.md)
 - [Tombstones keep an empty cluster full (open for buckets that still exist)](tombstones-keep-cluster-full.md)
 - [A torn footer kept a stale drive that writes needed](torn-footer-keeps-a-stale-drive.md)
@@ -302,6 +307,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A rolling upgrade refused changes of buckets](upgrade-refuses-bucket-changes.md)
 - [The example uploader misjudged whether the trip equals the recording](uploader-misjudges-trip.md)
 - [Open or aborted multipart uploads blocked every DELETE on a full cluster](uploads-block-deletes.md)
+- [The drives held the webhooks' secrets unencrypted](webhook-secret-is-unencrypted.md)
 - [Writes waited while the data of a stale drive was read elsewhere](writes-wait-for-a-stale-drive.md)
 - [A wrong clock pruned revocations of unexpired credentials](wrong-clock-prunes-revocations.md)
 - [Targets with other zone or block sizes stopped writes, repairs and drains](zone-geometries-differ.md)

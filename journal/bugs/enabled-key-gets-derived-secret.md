@@ -17,5 +17,7 @@ before the key reached the drives: under 0.1.0, or after `key add` had warned. T
 **Rejected.** Accepting the ids that have the form of `key add`'s: `cluster up` generates configured keys of the same form, and most typing errors keep it.
 
 **Keys that were enabled earlier.** They cannot be distinguished from keys of 0.1.0, so they stay valid. `key list` shows them, and `key remove` ends them.
+Both have the same value in etcd, and a gateway of 0.3.0 or later stores a ciphertext for both, so no record tells them apart. Disabling or flagging them would hit every key that `key add` has created under 0.1.0.
+Their secret is known only to holders of the cluster secret of that time, who can derive those keys' secrets too.
 
 **Tests.** `RevocationTest.EnabledKeyEndsWithItsRemovalFromTheConfiguration`, `UnknownKeyGetsADerivedSecretOnlyOnRequest` and `test_unknown_key_is_enabled_only_with_the_option`.

@@ -5,6 +5,7 @@
 
 #include <CLI/CLI.hpp>
 #include <cstdio>
+#include <regex>
 #include <span>
 
 #include "cli/admin_commands.h"
@@ -279,10 +280,9 @@ void add_credential_commands(CLI::App& app) {
   issue->add_option("--bucket", request->bucket)->required();
   issue->add_option("--prefix", request->prefix, "Ends in /. With --prefix '', the whole bucket")->required();
   issue->add_option("--actions", request->actions, "Some of read,list,append,write,delete,hold")->required();
-  const std::map<std::string, uint64_t> time_units = {{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
-  issue->add_option("--expires-in", request->lifetime_seconds, "Such as 90s, 30m, 12h or 7d (default: 1d)")
-      ->transform(CLI::AsNumberWithUnit(time_units, CLI::AsNumberWithUnit::CASE_SENSITIVE))
-      ->check(CLI::Range(1, 315'360'000));
+  issue->add_option("--expires-in", request->lifetime, "Such as 90s, 30m, 12h or 7d")
+      ->type_name("DURATION")
+      ->capture_default_str();
   issue->add_option("--parent-key", request->parent_key_id,
                     "The access key to derive it from (default: the configured one)");
   add_admin_command(credential, "list-revoked", "List the revoked credentials and the removed keys",
@@ -490,6 +490,17 @@ void refuse_empty_values(CLI::App& command) {
   for (CLI::App* subcommand : command.get_subcommands({})) refuse_empty_values(*subcommand);
 }
 
+// CLI11 reads a number with a leading zero as octal.
+void parse_numbers_as_decimal(CLI::App& command) {
+  static const std::regex kNumericType("^(U?INT|SIZE)");
+  static const std::regex kLeadingZeros(R"(^(\s*[+-]?)0+(?=\d))");
+  for (CLI::Option* option : command.get_options()) {
+    if (!std::regex_search(option->get_type_name(), kNumericType)) continue;
+    option->transform([](const std::string& value) { return std::regex_replace(value, kLeadingZeros, "$1"); });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) parse_numbers_as_decimal(*subcommand);
+}
+
 // For `--NAME=`, CLI11 takes the next argument as the value, or sets the flag.
 void check_attached_values(std::span<char*> arguments) {
   for (const std::string_view argument : arguments) {
@@ -532,6 +543,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_certificate_command(app);
   add_bench_command(app);
   refuse_empty_values(app);
+  parse_numbers_as_decimal(app);
   try {
     check_attached_values(std::span(arguments, argument_count));
     app.parse(argument_count, arguments);

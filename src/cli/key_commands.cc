@@ -6,13 +6,17 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
+#include "cli/bucket_command.h"
+#include "cli/duration.h"
 #include "cli/gateway_call.h"
 #include "cluster/admin_client.h"
 #include "cluster/cluster_record.h"
+#include "protocol/webhook_methods.h"
 #include "runtime/task_scope.h"
 #include "s3/auth/key_loader.h"
 #include "s3/auth/key_recorder.h"
 #include "s3/auth/revocation_set.h"
+#include "s3/events/webhook_cipher.h"
 #include "s3/s3_request.h"
 #include "s3/timestamp.h"
 
@@ -117,6 +121,32 @@ Task<> compare_with_drives(const KeyCommand& command) {
   warn_on_error(co_await synchronize_with_drives(command, "cannot compare etcd with the drives"));
 }
 
+// Succeeds once the cluster secret of `settings` alone decrypts the secret of every webhook.
+Task<Result<void>> encrypt_webhook_secrets(const KeyCommand& command, const Settings& settings) {
+  const Result<void> enabled =
+      co_await check_cluster_feature(command.environment.coordinator, Feature::kEncryptedWebhookSecrets);
+  if (!enabled) co_return has_error(enabled, ErrorCode::kNotImplemented) ? Result<void>() : enabled;
+  pb::ListWebhooksRequest request;
+  request.set_encrypts_secrets(true);
+  const auto list =
+      co_await call_any_gateway(command.environment, kListWebhooks, request, /*needs_writes=*/true, command.status);
+  if (!list) co_return make_error(list.error().code, "cannot encrypt the webhooks' secrets: {}", list.error().message);
+  const WebhookCipher cipher = make_webhook_cipher(settings.cluster_secret, "");
+  for (const pb::Webhook& webhook : list->webhooks()) {
+    const auto is_readable = [&](const std::string& text) {
+      return cipher.decrypt_secret(webhook.name(), text).has_value();
+    };
+    if (std::ranges::any_of(webhook.encrypted_secrets(), is_readable)) continue;
+    if (webhook.secret().empty())
+      co_return make_error(ErrorCode::kInvalidArgument, "{}", describe_undecryptable_webhook(webhook.name()));
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the secret of webhook={} is not stored under the cluster secret: {}", webhook.name(),
+                         webhook.encrypted_secrets().empty() ? "remove some webhooks, which are too large to encrypt"
+                                                             : "restart every gateway with that secret");
+  }
+  co_return {};
+}
+
 std::string describe_revocation(const std::string& id) {
   if (const std::optional<SessionRevocation> session = parse_session_revocation_id(id))
     return "session name=" + session->name;
@@ -161,6 +191,7 @@ Task<Result<void>> list_access_keys(NodeEnvironment environment, const Settings&
   // A gateway that has not been restarted lacks the new cluster secret.
   warn_on_error(co_await command.registry.encrypt_secrets());
   co_await compare_with_drives(command);
+  warn_on_error(co_await encrypt_webhook_secrets(command, settings));
   ZS_CO_ASSIGN(const KeySet keys, co_await command.registry.read_keys());
   for (const auto& [access_key_id, secret] : keys.secrets) fmt::print("{}\n", access_key_id);
   if (keys.undecryptable_ids.empty()) co_return {};
@@ -216,6 +247,14 @@ Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings&
     co_return make_error(ErrorCode::kInvalidArgument, "--bucket {}: expected a bucket name, such as trips",
                          request.bucket);
   }
+  constexpr std::chrono::days kMaxLifetime(3650);
+  const std::chrono::seconds lifetime = parse_duration(request.lifetime).value_or(0s);
+  if (lifetime == 0s || lifetime > kMaxLifetime) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "--expires-in {}: expected a duration such as 90s, 30m, 12h or 7d, from 1s to {}d",
+                         quote_text(request.lifetime), kMaxLifetime.count());
+  }
+  ZS_CO_TRY(check_new_prefix(request.bucket, request.prefix));
   ZS_CO_ASSIGN(const uint32_t actions, parse_actions(request.actions));
   ZS_CO_ASSIGN(KeyCommand command, co_await start_command(environment, settings));
   ZS_CO_ASSIGN(const KeySet keys, co_await command.registry.read_keys());
@@ -225,8 +264,7 @@ Task<Result<void>> issue_credential(NodeEnvironment environment, const Settings&
     co_return make_error(ErrorCode::kNotFound,
                          "access key \"{}\" is not valid: pass --parent-key with one from `zonestore key list`",
                          parent_id);
-  const int64_t expiration =
-      (environment.runtime.get_unix_time_ms() / 1000) + static_cast<int64_t>(request.lifetime_seconds);
+  const int64_t expiration = (environment.runtime.get_unix_time_ms() / 1000) + lifetime.count();
   CredentialScope scope{
       .bucket = request.bucket, .prefix = request.prefix, .actions = actions, .expiration_unix_s = expiration};
   ZS_CO_ASSIGN(scope.revocation_generation, co_await command.registry.read_revocation_generation());
@@ -260,8 +298,8 @@ Task<Result<void>> revoke_session(NodeEnvironment environment, const Settings& s
         command, "nothing is revoked, because the revocations on the drives cannot be restored", restore_request));
   }
   ZS_CO_ASSIGN(const uint64_t revision, co_await command.registry.revoke_session(session_name));
-  co_return co_await complete_revocation(
-      command, make_session_revocation_id({.name = session_name, .revision = revision}));
+  co_return co_await complete_revocation(command,
+                                         make_session_revocation_id({.name = session_name, .revision = revision}));
 }
 
 }  // namespace zonestore

@@ -12,7 +12,7 @@ struct CredentialRequest {
   std::string bucket;
   std::string prefix;
   std::string actions;
-  uint64_t lifetime_seconds = 86400;
+  std::string lifetime = "1d";
   std::string parent_key_id;  // Empty for the configured key.
 };
 

@@ -71,6 +71,7 @@ Task<Result<void>> set_quota(NodeEnvironment environment, std::string bucket, st
     co_return make_error(ErrorCode::kInvalidArgument, "--prefix {}: a prefix has no wildcard, so omit the *",
                          quote_text(prefix));
   }
+  ZS_CO_TRY(check_new_prefix(bucket, prefix));
   ZS_CO_TRY(co_await change_quota(environment, bucket, prefix, *max_bytes));
   fmt::print("The keys with prefix={} in bucket={} may now have max_bytes={} ({}).\n", quote_text(prefix), bucket,
              *max_bytes, format_size(*max_bytes));

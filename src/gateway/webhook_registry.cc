@@ -33,20 +33,67 @@ Result<void> resolve_rules(const pb::WebhookList& list, pb::BucketSettings& sett
   return {};
 }
 
+std::string describe_undecryptable_webhook(std::string_view name) {
+  return fmt::format(
+      "the secret of webhook={} is stored under another cluster secret: set previous_cluster_secret to that secret on "
+      "the gateways, or run `zonestore webhook add --replace --secret-file`",
+      name);
+}
+
 void WebhookRegistry::register_handlers(RpcDispatcher& dispatcher) {
   dispatcher.register_handler(kAddWebhook,
                               [this](pb::AddWebhookRequest request) { return add_webhook(std::move(request)); });
-  dispatcher.register_handler(kListWebhooks, [this](const pb::ListWebhooksRequest&) { return list_webhooks(); });
+  dispatcher.register_handler(
+      kListWebhooks, [this](pb::ListWebhooksRequest request) { return answer_list_request(std::move(request)); });
   dispatcher.register_handler(
       kRemoveWebhook, [this](const pb::RemoveWebhookRequest& request) { return remove_webhook(request.name()); });
+}
+
+bool WebhookRegistry::encrypts_secrets() const {
+  return cipher_.encrypt_secret &&
+         is_feature_enabled(records_.get_cluster_version(), Feature::kEncryptedWebhookSecrets);
+}
+
+size_t WebhookRegistry::compute_max_stored_size(const pb::WebhookList& list) const {
+  if (!encrypts_secrets()) return list.ByteSizeLong();
+  pb::WebhookList largest = list;
+  for (pb::Webhook& webhook : *largest.mutable_webhooks()) {
+    if (webhook.secret().empty()) continue;
+    const std::string ciphertext(WebhookCipher::get_max_ciphertext_size(webhook.secret().size()), '=');
+    webhook.clear_secret();
+    webhook.clear_encrypted_secrets();
+    for (size_t index = 0; index < WebhookCipher::kMaxCiphertextCount; ++index)
+      webhook.add_encrypted_secrets(ciphertext);
+  }
+  return largest.ByteSizeLong();
+}
+
+// A list of release 0.4.0 may be too large to encrypt, until some of its webhooks are removed.
+std::string WebhookRegistry::encode_list(pb::WebhookList list) const {
+  const bool encrypts = encrypts_secrets() && compute_max_stored_size(list) <= kMaxListBytes;
+  for (pb::Webhook& webhook : *list.mutable_webhooks()) {
+    if (webhook.secret().empty()) continue;
+    if (encrypts) {
+      const std::vector<std::string> ciphertexts = cipher_.encrypt_secret(webhook.name(), webhook.secret());
+      webhook.mutable_encrypted_secrets()->Assign(ciphertexts.begin(), ciphertexts.end());
+    }
+    if (!webhook.encrypted_secrets().empty()) webhook.clear_secret();
+  }
+  return list.SerializeAsString();
 }
 
 Task<Result<WebhookRegistry::StoredList>> WebhookRegistry::read_list() {
   ZS_CO_TRY(check_feature_enabled(records_.get_cluster_version(), Feature::kEvents));
   ZS_CO_ASSIGN(const RecordValue value, co_await records_.read_value(kRecordName));
-  StoredList stored{.version = value.version};
+  StoredList stored{.version = value.version, .bytes = value.bytes};
   if (!stored.list.ParseFromString(value.bytes))
     co_return make_error(ErrorCode::kCorruption, "record={} on the drives is malformed", kRecordName);
+  for (pb::Webhook& webhook : *stored.list.mutable_webhooks()) {
+    for (const std::string& ciphertext : webhook.encrypted_secrets()) {
+      if (webhook.secret().empty() && cipher_.decrypt_secret)
+        webhook.set_secret(cipher_.decrypt_secret(webhook.name(), ciphertext).value_or(""));
+    }
+  }
   co_return stored;
 }
 
@@ -54,12 +101,8 @@ Task<Result<void>> WebhookRegistry::modify_list(std::function<Result<void>(pb::W
   while (true) {
     ZS_CO_ASSIGN(StoredList stored, co_await read_list());
     ZS_CO_TRY(modify(stored.list));
-    std::string bytes = stored.list.SerializeAsString();
-    if (bytes.size() > kMaxListBytes) {
-      co_return make_error(ErrorCode::kTooLarge,
-                           "the webhooks and their certificates would have {} bytes together; the limit is {}",
-                           bytes.size(), kMaxListBytes);
-    }
+    std::string bytes = encode_list(std::move(stored.list));
+    if (bytes.empty() && stored.bytes.empty()) co_return {};
     Result<void> result = co_await records_.replace_value(kRecordName, stored.version, std::move(bytes));
     if (!has_error(result, ErrorCode::kConflict)) co_return result;
   }
@@ -70,9 +113,14 @@ Task<Result<pb::WebhookList>> WebhookRegistry::list_webhooks() {
   co_return std::move(stored.list);
 }
 
+Task<Result<pb::WebhookList>> WebhookRegistry::answer_list_request(pb::ListWebhooksRequest request) {
+  if (request.encrypts_secrets()) ZS_CO_TRY(co_await modify_list([](pb::WebhookList&) { return Result<void>(); }));
+  co_return co_await list_webhooks();
+}
+
 Task<Result<pb::Webhook>> WebhookRegistry::add_webhook(pb::AddWebhookRequest request) {
   pb::Webhook& added = *request.mutable_webhook();
-  ZS_CO_TRY(co_await modify_list([&](pb::WebhookList& list) -> Result<void> {
+  const auto put_webhook = [&](pb::WebhookList& list) -> Result<void> {
     auto& webhooks = *list.mutable_webhooks();
     const auto existing = std::ranges::find(webhooks, added.name(), &pb::Webhook::name);
     if (existing == webhooks.end()) {
@@ -80,13 +128,24 @@ Task<Result<pb::Webhook>> WebhookRegistry::add_webhook(pb::AddWebhookRequest req
       std::ranges::sort(webhooks, {}, &pb::Webhook::name);
       return {};
     }
+    existing->clear_encrypted_secrets();
     if (!request.replaces_webhook() && existing->SerializeAsString() != added.SerializeAsString())
       return make_error(ErrorCode::kAlreadyExists, "webhook={} already exists; --replace changes it", added.name());
+    if (request.keeps_secret() && existing->secret().empty())
+      return make_error(ErrorCode::kInvalidArgument, "{}", describe_undecryptable_webhook(added.name()));
     if (request.keeps_secret()) added.set_secret(existing->secret());
     if (request.keeps_ca_certificates()) added.set_ca_certificates(existing->ca_certificates());
     added.set_id(existing->id());
     *existing = added;
     return {};
+  };
+  ZS_CO_TRY(co_await modify_list([&](pb::WebhookList& list) -> Result<void> {
+    ZS_TRY(put_webhook(list));
+    const size_t size = compute_max_stored_size(list);
+    if (size <= kMaxListBytes) return {};
+    return make_error(ErrorCode::kTooLarge,
+                      "the webhooks and their certificates would have {} bytes together; the limit is {}", size,
+                      kMaxListBytes);
   }));
   co_return added;
 }

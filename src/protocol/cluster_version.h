@@ -31,6 +31,7 @@ enum class Feature : uint8_t {
   kDriveReadmission,
   kEvents,
   kPeerRevocations,
+  kEncryptedWebhookSecrets,
   kSmallAppendCounts,
   kBufferedPieces,
   kRetainedReplicas,
@@ -55,6 +56,7 @@ constexpr uint32_t get_required_version(Feature feature) {
     case Feature::kEvents:
       return 2;
     case Feature::kPeerRevocations:
+    case Feature::kEncryptedWebhookSecrets:
     case Feature::kSmallAppendCounts:
     case Feature::kBufferedPieces:
     case Feature::kRetainedReplicas:

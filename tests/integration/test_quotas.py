@@ -126,6 +126,22 @@ def test_tiny_appends_cannot_grow_without_limit(shared_cluster, s3, bucket):
             append_object(s3, bucket, key, offset, b"x")
 
 
+def test_self_copy_keeps_no_overhead_that_the_quota_forgets(start_cluster):
+    """A copy looks at its first 128 chunks to decide whether the targets copy each chunk as it is."""
+    cluster = start_cluster(**SHAPE)
+    s3, bucket, key = connect_client(cluster), "trips", "k" * 1024
+    s3.create_bucket(Bucket=bucket)
+    content = b""
+    for chunk in [os.urandom(20 * KIB) for _ in range(128)] + [os.urandom(1) for _ in range(1500)]:
+        append_object(s3, bucket, key, len(content), chunk)
+        content += chunk
+    earlier_bytes = cluster.sum_metric("target-0", "zonestore_drive_written_bytes_total")
+    s3.copy_object(Bucket=bucket, Key=key, CopySource=f"{bucket}/{key}", MetadataDirective="REPLACE")
+    copy_bytes = cluster.sum_metric("target-0", "zonestore_drive_written_bytes_total") - earlier_bytes
+    assert read_object(s3, bucket, key) == content
+    assert len(content) <= copy_bytes < 1.5 * len(content)
+
+
 def test_small_appends_count_across_restarts_and_while_their_object_is_kept(start_cluster):
     cluster = start_cluster(**SHAPE)
     s3, bucket, key = connect_client(cluster), "trips", "a/" + "k" * 1022
@@ -197,6 +213,9 @@ def test_bad_input_changes_nothing(shared_cluster, bucket):
     for size in ("0", "0GB", "-1", "1,5GB", "1.5", "ten", "10 Gi", "10%", "nan", "1e30", "2000PB"):
         refusal = get_refusal(shared_cluster, "quota", "set", bucket, "--prefix", "fleet/a", f"--max-bytes={size}")
         assert f'--max-bytes "{size}": expected' in refusal
+    for prefix in ("\ufeffb/", "b/\r", "b\r/", "b/\t", " b/", "b/ ", "b/\u00a0", "b\u200b/"):
+        refusal = get_refusal(shared_cluster, "quota", "set", bucket, "--prefix", prefix, "--max-bytes", "1")
+        assert "invisible character" in refusal
     for arguments, expected in (
         (("quota", "set", "absent", "--prefix", "a", "--max-bytes", "1"), "does not exist"),
         (("quota", "set", bucket, "--prefix", "a/*", "--max-bytes", "1"), "no wildcard"),

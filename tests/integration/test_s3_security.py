@@ -1,9 +1,11 @@
 import os
+import time
 
 import pytest
 import requests
 from botocore.exceptions import ClientError
-from support.process import BINARY, run_failing_command, wait_until
+from support.known_issues import expect_failure
+from support.process import BINARY, run_command, run_failing_command, wait_until
 from support.s3 import append_object, create_client, expect_error, list_keys, read_object
 
 TRIP = "vehicle-1/trip"
@@ -94,6 +96,25 @@ def test_keys_rotate_without_restart(shared_cluster, bucket):
     wait_until(lambda: count_accepting_gateways(shared_cluster, key, bucket) == 0, "the key is refused")
 
 
+class RevealedByteError(AssertionError):
+    pass
+
+
+@expect_failure(RevealedByteError, "retry-reveals-stored-bytes")
+def test_append_only_credentials_learn_no_stored_byte(create_scoped_client, s3, bucket):
+    append_object(s3, bucket, TRIP, 1, b"secret")
+    vehicle = create_scoped_client("append")
+
+    def get_status(guess):
+        try:
+            return append_object(vehicle, bucket, TRIP, 3, guess)["ResponseMetadata"]["HTTPStatusCode"]
+        except ClientError as error:
+            return error.response["ResponseMetadata"]["HTTPStatusCode"]
+
+    if get_status(b"c") != get_status(b"x"):
+        raise RevealedByteError
+
+
 def test_key_commands_need_the_cluster_secret(shared_cluster):
     key_ids = shared_cluster.run_command("key", "list")
     command = [BINARY, "key", "add", "--config", shared_cluster.directory / "cluster.toml"]
@@ -108,11 +129,24 @@ def test_mistyped_credential_arguments_are_refused(shared_cluster, bucket):
     for arguments, expected_error in [
         (["revoke", f"{key_id[:20]}{int(key_id[20], 16) ^ 1:X}{key_id[21:]}"], "mistyped"),
         ([*issue_command, f"--bucket=s3://{bucket}"], "expected a bucket name"),
-        ([*issue_command, f"--bucket={bucket}", "--expires-in=3M"], "unit not recognized"),
+        *(
+            ([*issue_command, f"--bucket={bucket}", f"--expires-in={lifetime}"], "expected a duration")
+            for lifetime in ("3M", "30", "0s", "3651d", "0x10d", "30d\r")
+        ),
+        (["issue", "--prefix=\ufeffa/", "--actions=read", f"--bucket={bucket}"], "invisible character"),
     ]:
         assert expected_error in run_failing_command(
             BINARY, "credential", *arguments, "--dir", shared_cluster.directory
         )
+
+
+def test_numbers_with_leading_zeros_are_decimal(shared_cluster, bucket, tmp_path):
+    start_time = int(time.time())
+    scope = [f"--bucket={bucket}", "--prefix=a/", "--actions=read"]
+    credentials = shared_cluster.run_json_command("credential", "issue", *scope, "--expires-in=030d")
+    assert start_time <= credentials["expiration_unix_s"] - 30 * 86400 <= time.time()
+    run_command(BINARY, "certificate", "create", "--dir", tmp_path, "--days=030", "localhost")
+    run_command("openssl", "x509", "-in", tmp_path / "cluster.crt", "-checkend", 29 * 86400)
 
 
 def test_presigned_url_allows_only_signed_request(s3, shared_cluster, bucket):

@@ -1,5 +1,6 @@
 """The procedure of docs/security.md for changing the cluster secret."""
 
+import base64
 import re
 import signal
 import threading
@@ -12,6 +13,7 @@ from support.process import BINARY, run_command, run_failing_command, wait_until
 from support.proxy import run_proxy
 from support.raw_http import RawClient
 from support.s3 import append_object, create_client, read_object
+from support.webhook import Receiver, make_rule, put_rules, run_receiver
 
 NEW_SECRET = "the new secret of the cluster"
 
@@ -77,12 +79,42 @@ def test_appends_and_credentials_continue_while_secret_changes(start_cluster, tm
     assert read_object(create_client(cluster.endpoints[0], key), "trips", "car/trip") == appended.result()
 
 
+def restart_cluster_with_secrets(cluster, **secrets):
+    cluster.stop()
+    for path in cluster.directory.rglob("*.toml"):
+        write_secrets(path, **secrets)
+    cluster.start()
+
+
+def test_webhook_secret_is_encrypted_and_outlives_the_cluster_secret(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE | {"drive_size": "64MiB"})
+    old_secret = tomllib.loads((cluster.directory / "cluster.toml").read_text())["cluster_secret"]
+    connect_client(cluster).create_bucket(Bucket="trips")
+    with run_receiver(Receiver()) as receiver:
+        receiver.register(cluster)
+        put_rules(connect_client(cluster), "trips", make_rule(receiver.name))
+        drives = [path.read_bytes() for path in (cluster.directory / "data" / "target-0").iterdir() if path.is_file()]
+
+        def is_stored(text):  # In base64, at any alignment.
+            encodings = [base64.b64encode(text.encode()[start:])[:-4] for start in range(3)]
+            return any(encoding in drive for encoding in encodings for drive in drives)
+
+        assert is_stored(receiver.name)
+        assert not is_stored(receiver.secret)
+
+        restart_cluster_with_secrets(cluster, cluster_secret=NEW_SECRET)
+        connect_client(cluster).put_object(Bucket="trips", Key="key", Body=b"")
+        wait_until(lambda: "set previous_cluster_secret" in str(cluster.get_status()["event_backlogs"]), "the report")
+        restart_cluster_with_secrets(cluster, cluster_secret=NEW_SECRET, previous_cluster_secret=old_secret)
+        cluster.run_command("key", "list")
+        restart_cluster_with_secrets(cluster, cluster_secret=NEW_SECRET)
+        connect_client(cluster).put_object(Bucket="trips", Key="later", Body=b"")
+        assert [key for _, key in receiver.wait_for_events(2)] == ["key", "later"]
+
+
 def test_secret_change_without_previous_secret_is_reported(start_cluster):
     cluster = start_cluster(**SMALL_SHAPE)
     key = cluster.run_json_command("key", "add")
-    cluster.stop()
-    for path in cluster.directory.rglob("*.toml"):
-        write_secrets(path, cluster_secret=NEW_SECRET)
-    cluster.start()
+    restart_cluster_with_secrets(cluster, cluster_secret=NEW_SECRET)
     error = run_failing_command(BINARY, "key", "list", "--dir", cluster.directory)
     assert f"{key['access_key_id']} was added under another cluster secret: set previous_cluster_secret" in error

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "gateway/webhook_registry.h"
 #include "protocol/events.h"
 #include "runtime/computation.h"
 #include "s3/auth/sha256.h"
@@ -89,6 +90,8 @@ Task<Result<std::shared_ptr<WebhookClient::Destination>>> WebhookClient::get_des
 }
 
 Task<Result<void>> WebhookClient::send_batch(const pb::Webhook& webhook, const EventBatch& batch) {
+  if (webhook.secret().empty())
+    co_return make_error(ErrorCode::kUnavailable, "{}", describe_undecryptable_webhook(webhook.name()));
   ZS_CO_ASSIGN(const std::shared_ptr<Destination> destination, co_await get_destination(webhook));
   ZS_CO_ASSIGN(const std::string key, decode_secret(webhook.secret()));
   const std::string body = format_event_document(batch);
