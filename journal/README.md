@@ -96,6 +96,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [wait-tails-and-false-failovers.md](wait-tails-and-false-failovers.md) | Rare long waits with two failed targets, saturated links, and staggered heartbeats |
 | | [late-mutations.md](late-mutations.md) | Fencing the requests that a paused or isolated gateway still holds |
 | | [key-marks.md](key-marks.md) | Which requests may be late, which wait for their close, and generations |
+| | [generations.md](generations.md) | Generations that never return, and that cover appends and holds |
 | | [production-shape.md](production-shape.md) | What failed with 48 gateways and 320 targets, and on 1,000 machines |
 | | [runs-on-machines.md](runs-on-machines.md) | Faults at 85% fill on up to 420 machines, and two regressions |
 | | [production-node-count.md](production-node-count.md) | Two runs of 0.4.0 on 48 gateways and 320 targets, and what limited them |

@@ -85,6 +85,8 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [At the connection limit, HAProxy aborted every transfer](full-gateway-fails-health-check.md)
 - [Coded segments were not repaired if the domains outside them were full](full-spare-domain-stops-repair.md)
 - [A gateway without etcd voted the healthy one unreachable](gateway-without-etcd-outvotes-the-other.md)
+- [A late request that named the generation undid an append or a hold](generation-misses-a-change.md)
+- [A deleted key got an earlier generation back](generation-returns.md)
 - [`bench fleet` exceeded `--fill` with large backlogs](generator-exceeds-fill.md)
 - [The generator counted a phase's last slow request as running time](generator-rate-includes-last-request.md)
 - [The restart grace period excused the only current replica](grace-period-excuses-a-replica.md)
@@ -128,13 +130,13 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A repaired loss of a zone header later aborted downloads](lost-header-aborts-downloads.md)
 - [With thousands of buckets, reading the catalog saturated etcd](many-buckets-stop-catalog-reads.md)
 - [The MD5 ETag of a deleted trip matched its successor](md5-etag-matches-recreated-trip.md)
-- [A download of a live object was aborted if its chunks moved during a long wait](moved-chunks-abort-a-delayed-download.md)
 - [A target that a rebuild had named could not be declared lost by that name](missing-target-has-no-name.md)
 - [A new cluster's mistyped failure domain could not be corrected](mistyped-domain-is-permanent.md)
 - [A mistyped target name counts as a missing target in a rebuild](mistyped-name-blocks-rebuild.md)
 - [Moving an open trip lost appends](move-loses-appends.md)
 - [`aws s3 mv` lost a closing append](move-loses-closing-append.md)
 - [`aws s3 mv` lost the appends that followed its listing or HEAD](move-trusts-earlier-size.md)
+- [A download of a live object was aborted if its chunks moved during a long wait](moved-chunks-abort-a-delayed-download.md)
 - [`aws s3 sync` missed a change during its previous upload](multipart-date-hides-a-change.md)
 - [A stale drive that writes needed was never erased](needed-stale-drive-never-erased.md)
 - [A new controller that no target could call kept its term](new-controller-takes-targets-for-mounting.md)
@@ -196,6 +198,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A rebuild with an outdated `--targets` erased acknowledged writes (a limit)](rebuild-with-outdated-count.md)
 - [A rebuild whose drives had no list of targets believed too low a count](rebuild-without-a-list-believes-the-count.md)
 - [A recreated bucket forgot its deleted trips (one refusal remains open)](recreated-bucket-forgets-trips.md)
+- [The refusal of a large write lacked the generation](refusal-lacks-generation.md)
 - [A first append that got 400 delayed the key's next trip](refused-append-blocks-next-trip.md)
 - [A bucket change that got 503 stopped reads with two failure domains](refused-bucket-change-stops-reads.md)
 - [A DeleteBucket that got 409 stopped the bucket's expiration](refused-delete-bucket-stops-expiration.md)

@@ -117,8 +117,9 @@ Result<void> decode_directory(std::string_view bytes, const std::shared_ptr<Bloc
   return {};
 }
 
-std::string encode_state(const RunList& runs, int64_t range_mark_ms) {
+std::string encode_state(const RunList& runs, int64_t range_mark_ms, const pb::MarkHorizon& mark_horizon) {
   pb::IndexState state;
+  *state.mutable_mark_horizon() = mark_horizon;
   state.set_range_mark_ms(range_mark_ms);
   for (const auto& run : runs) {
     if (run->get_tables().empty()) continue;
@@ -132,10 +133,11 @@ std::string encode_state(const RunList& runs, int64_t range_mark_ms) {
   return encode_message(state);
 }
 
-Result<int64_t> decode_range_mark_ms(std::string_view state) {
+Result<pb::IndexState> decode_mark_state(std::string_view state) {
   pb::IndexState message;
   ZS_TRY(decode_message(state, message));
-  return message.range_mark_ms();
+  message.clear_runs();
+  return message;
 }
 
 Result<void> decode_state(std::string_view state, const pb::KeyInterval& interval,

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "index/index.pb.h"
 #include "index/run.h"
 
 // The stored forms of a table's directory and of IndexCheckpoint::state.
@@ -19,8 +20,9 @@ struct TableReference {
   Table table;
 };
 
-std::string encode_state(const RunList& runs, int64_t range_mark_ms);
-Result<int64_t> decode_range_mark_ms(std::string_view state);
+std::string encode_state(const RunList& runs, int64_t range_mark_ms, const pb::MarkHorizon& mark_horizon);
+// The result has only the fields about marks.
+Result<pb::IndexState> decode_mark_state(std::string_view state);
 // Appends the tables of `state` that overlap `interval`, narrowed to it.
 Result<void> decode_state(std::string_view state, const pb::KeyInterval& interval,
                           const std::shared_ptr<BlockUsage>& usage, std::vector<TableReference>& references);

@@ -58,11 +58,16 @@ struct ObjectIndex::Implementation {
     return value;
   }
 
-  // Continues the current lookup. The result does not depend on when a merge discards a mark.
+  // Continues the current lookup.
   std::string_view find_mark_entry(std::string_view key, uint32_t md5_hash) {
     const std::optional<EntryValue> value =
         lsm::Lookup(layers, missing).find_value(make_entry_key(key, {}, EntryKind::kMark, md5_hash));
-    return value && decode_mark_time_ms(value->mark) > runs.get_mark_cutoff_ms() ? value->mark : "";
+    return value ? value->mark : "";
+  }
+
+  // The result does not depend on when a merge discards the mark, which is one of find_mark_entry().
+  bool is_mark_current(std::string_view mark) const {
+    return !mark.empty() && decode_mark_time_ms(mark) > runs.get_mark_cutoff_ms();
   }
 
   // `value` is an object or a deletion.
@@ -157,16 +162,24 @@ void ObjectIndex::remove_recent_object(std::string_view key, int64_t modified_ms
 }
 
 void ObjectIndex::set_entry_mark(std::string_view key, std::string_view mark) {
+  implementation_->runs.get_mark_horizon().record_new_mark(decode_mark_time_ms(mark));
   implementation_->memtable->set_object_mark(key, mark);
 }
 
 void ObjectIndex::put_missing_key_mark(std::string_view key, std::string_view mark) {
+  implementation_->runs.get_mark_horizon().record_new_mark(decode_mark_time_ms(mark));
   implementation_->memtable->put_mark(make_entry_key(key, {}, EntryKind::kMark), mark);
 }
 
 void ObjectIndex::put_former_md5(std::string_view key, uint32_t hash, std::string_view mark) {
   implementation_->memtable->put_mark(make_entry_key(key, {}, EntryKind::kMark, hash), keep_only_mark_time(mark));
 }
+
+void ObjectIndex::record_discarded_mark(int64_t time_ms) {
+  implementation_->runs.get_mark_horizon().record_discarded_mark(time_ms);
+}
+
+void ObjectIndex::record_unmarked_deletion() { implementation_->runs.get_mark_horizon().record_unmarked_deletion(); }
 
 void ObjectIndex::limit_marks(uint64_t max_bytes) {
   Implementation& state = *implementation_;
@@ -262,13 +275,18 @@ Result<KeyState> ObjectIndex::find_key(std::string_view key) {
   Result<KeyState> state = implementation_->finish_lookup<KeyState>({});
   if (!state) return state;
   if (value) state->mark = decode_mark(value->mark);
+  const lsm::MarkHorizon& horizon = implementation_->runs.get_mark_horizon();
+  state->history.horizon_id = horizon.get_id();
   if (has_object) {
     state->object = lsm::get_object_fields(*value);
     state->attributes = value->data;
     return state;
   }
   state->range_mark_ms = implementation_->runs.get_range_mark_ms();
-  if (decode_mark_time_ms(later_mark) > state->mark.changed_ms) state->mark = decode_mark(later_mark);
+  const int64_t mark_ms = std::max(state->mark.changed_ms, decode_mark_time_ms(later_mark));
+  if (mark_ms > horizon.get_time_ms()) state->history.mark_ms = mark_ms;
+  if (mark_ms > state->mark.changed_ms && implementation_->is_mark_current(later_mark))
+    state->mark = decode_mark(later_mark);
   if (!value || value->type != ValueType::kDeletion) return state;
   if (value->flags == lsm::kHasModificationTime) {
     state->removed_modified_ms = value->time_ms + kRecentDeletionOffsetMs;
@@ -283,7 +301,7 @@ Result<bool> ObjectIndex::may_have_former_md5(std::string_view key, uint32_t has
   Implementation& state = *implementation_;
   if (is_within_mark_lifetime(state.runs.get_range_mark_ms(), state.runtime.get_min_unix_time_ms())) return true;
   state.missing = {};
-  return state.finish_lookup<bool>(!state.find_mark_entry(key, hash).empty());
+  return state.finish_lookup<bool>(state.is_mark_current(state.find_mark_entry(key, hash)));
 }
 
 Result<int64_t> ObjectIndex::estimate_modified_ms(std::string_view key, uint64_t version) {

@@ -45,6 +45,12 @@ struct StreamLink {
   uint64_t length = 0;
 };
 
+// The pair differs after each deletion of a key from all that the key had before. See mark_horizon.h.
+struct MissingKeyHistory {
+  uint64_t horizon_id = 0;
+  int64_t mark_ms = 0;  // Of the key's last mark, also if it has expired. 0 unless it is above the horizon.
+};
+
 // At most one of `object`, `deleted_ms` and `removed_modified_ms` is set.
 struct KeyState {
   std::optional<ObjectFields> object;
@@ -54,6 +60,7 @@ struct KeyState {
   std::optional<int64_t> removed_modified_ms;
   KeyMark mark;               // It may have expired.
   int64_t range_mark_ms = 0;  // Without an object: the key may have had a mark up to this time, which was discarded.
+  MissingKeyHistory history;  // With an object, only `horizon_id` is set.
 };
 
 struct IndexCheckpoint {
@@ -132,7 +139,12 @@ class ObjectIndex {
   void put_missing_key_mark(std::string_view key, std::string_view mark);
   // Stores `hash`, which is not 0, beside those marks, and for as long as it would store `mark`.
   void put_former_md5(std::string_view key, uint32_t hash, std::string_view mark);
-  // If the entries of these two calls exceed `max_bytes`, replaces all of them by KeyState::range_mark_ms.
+  // Precedes the submission of a deletion without a mark, whose object has a mark of `time_ms`, or none if that is 0.
+  void record_discarded_mark(int64_t time_ms);
+  // Follows the remove_object() or remove_recent_object() of such a deletion.
+  void record_unmarked_deletion();
+  // If the entries of put_missing_key_mark() and put_former_md5() exceed `max_bytes`, replaces all of them by
+  // KeyState::range_mark_ms.
   void limit_marks(uint64_t max_bytes);
   // Each is called at most once for a key and a sequence. An event that is removed before a checkpoint leaves no entry.
   void put_event(std::string_view key, const pb::Event& event);

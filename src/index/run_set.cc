@@ -2,7 +2,6 @@
 
 #include "base/probe.h"
 #include "index/metadata_format.h"
-#include "index/table_builder.h"
 #include "protocol/key_mark.h"
 #include "protocol/keys.h"
 #include "runtime/task_scope.h"
@@ -67,15 +66,18 @@ IndexCheckpoint RunSet::create_checkpoint() const {
     for (const TablePointer& table : run->get_tables())
       segment_ids.insert(table->segment_ids.begin(), table->segment_ids.end());
   }
-  return {.state = encode_state(runs_, range_mark_ms_), .segment_ids = {segment_ids.begin(), segment_ids.end()}};
+  return {.state = encode_state(runs_, range_mark_ms_, mark_horizon_.get_value()),
+          .segment_ids = {segment_ids.begin(), segment_ids.end()}};
 }
 
 Task<Result<void>> RunSet::open_runs(std::vector<IndexSource> sources) {
+  std::vector<pb::IndexState> states;
   for (const IndexSource& source : sources) {
     if (!has_overlap(source.interval, interval_)) continue;
-    ZS_CO_ASSIGN(const int64_t mark_ms, decode_range_mark_ms(source.state));
-    range_mark_ms_ = std::max(range_mark_ms_, mark_ms);
+    ZS_CO_ASSIGN(states.emplace_back(), decode_mark_state(source.state));
+    range_mark_ms_ = std::max(range_mark_ms_, states.back().range_mark_ms());
   }
+  mark_horizon_.load_states(states);
   ZS_CO_ASSIGN(runs_, co_await store_.open_runs(std::move(sources), interval_));
   notify_change();
   co_return {};
@@ -105,7 +107,7 @@ Task<Result<void>> RunSet::add_run(LayerList memtables) {
                    .mark_cutoff_ms = get_mark_cutoff_ms()};
   TableList tables;
   while (tables.empty() || tables.back()->interval.end() != interval_.end()) {
-    ZS_CO_ASSIGN(TablePointer table, co_await store_.write_table(co_await build_table(runtime_, input, options_)));
+    ZS_CO_ASSIGN(TablePointer table, co_await write_merged_table(input, options_));
     input.interval.set_start(table->interval.end());
     tables.push_back(std::move(table));
   }
@@ -136,6 +138,13 @@ Task<Result<bool>> RunSet::rewrite_next_table(std::optional<uint64_t> live_count
   co_return true;
 }
 
+// The horizon may fall while the table is written, but only with an id that follows every change in `input`.
+Task<Result<TablePointer>> RunSet::write_merged_table(MergeInput input, IndexOptions options) {
+  MergeOutput output = co_await build_table(runtime_, std::move(input), options);
+  mark_horizon_.record_discarded_mark(output.latest_discarded_mark_ms);
+  co_return co_await store_.write_table(std::move(output.table));
+}
+
 Task<Result<bool>> RunSet::relocate_blocks(SegmentId segment_id) {
   bool has_relocated = false;
   for (size_t index = 0; index < runs_.size(); ++index) {  // NOLINT(modernize-loop-convert): add_run() may append.
@@ -162,8 +171,7 @@ Task<Result<void>> RunSet::merge_next_table(size_t max_table_bytes) {
                    .deleted_bucket_ids = &deleted_bucket_ids_,
                    .mark_cutoff_ms = get_mark_cutoff_ms()};
   for (size_t index = job.end_index; index > job.first_index; --index) input.layers.push_back(runs_[index - 1]);
-  ZS_CO_ASSIGN(const TablePointer table,
-               co_await store_.write_table(co_await build_table(runtime_, std::move(input), options)));
+  ZS_CO_ASSIGN(const TablePointer table, co_await write_merged_table(std::move(input), options));
 
   for (size_t index = job.first_index; index < job.end_index; ++index) {
     runs_[index] = runs_[index]->replace_interval(table->interval, index == job.first_index ? table : nullptr);

@@ -6,7 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "index/mark_horizon.h"
 #include "index/run.h"
+#include "index/table_builder.h"
 #include "index/table_store.h"
 
 namespace zonestore::lsm {
@@ -41,6 +43,7 @@ class RunSet {
   int64_t get_range_mark_ms() const { return range_mark_ms_; }
   // The marks of missing keys up to this time have expired, or the range's mark has replaced them.
   int64_t get_mark_cutoff_ms() const;
+  MarkHorizon& get_mark_horizon() { return mark_horizon_; }
   bool is_bucket_deleted(uint64_t bucket_id) const { return deleted_bucket_ids_.contains(bucket_id); }
 
  private:
@@ -63,6 +66,7 @@ class RunSet {
     uint64_t dead_bytes = 0;
   };
 
+  Task<Result<TablePointer>> write_merged_table(MergeInput input, IndexOptions options);
   Task<Result<bool>> relocate_blocks(SegmentId segment_id);
   Task<Result<void>> merge_next_table(size_t max_table_bytes);
   void schedule_size_merge(size_t min_index);
@@ -83,6 +87,7 @@ class RunSet {
   std::set<SegmentId> relocated_segments_;
   std::set<uint64_t> deleted_bucket_ids_;
   int64_t range_mark_ms_ = 0;
+  MarkHorizon mark_horizon_{runtime_};
   // For each table of each run, the timed deletions in blocks of a deleted bucket. Empty after a change.
   mutable std::vector<uint64_t> obsolete_deletion_counts_;
 };

@@ -55,7 +55,7 @@ class TableBuilder {
         table_.interval.set_end(std::string(name.begin(), std::ranges::mismatch(name, *final_name_).in1 + 1));
         break;
       }
-      if (entry->has_mark() && has_expired_mark(*entry)) {
+      if (entry->has_mark() && (has_expired_mark(*entry) || is_obsolete(*entry))) {
         add_without_mark(*entry);
       } else if (!is_obsolete(*entry) && !removes_merged_event(cursor)) {
         add_entry(*entry);
@@ -71,9 +71,9 @@ class TableBuilder {
     }
   }
 
-  Table take_table() {
+  MergeOutput take_output() {
     ZS_CHECK(missing_.blocks.empty(), "a merge input is not resident");
-    return std::move(table_);
+    return {.table = std::move(table_), .latest_discarded_mark_ms = latest_discarded_mark_ms_};
   }
 
  private:
@@ -100,8 +100,14 @@ class TableBuilder {
 
   // The generation of a deleted trip depends on the time of its mark.
   void add_without_mark(Entry entry) {
-    entry.value.mark = entry.value.type == ValueType::kDeletion ? keep_only_mark_time(entry.value.mark) : "";
-    if (entry.value.type != ValueType::kMark && !is_obsolete(entry)) add_entry(entry);
+    const bool is_stored = entry.value.type != ValueType::kMark && !is_obsolete(entry);
+    if (is_stored && entry.value.type == ValueType::kDeletion) {
+      entry.value.mark = keep_only_mark_time(entry.value.mark);
+    } else {
+      latest_discarded_mark_ms_ =
+          std::max(latest_discarded_mark_ms_, decode_mark_time_ms(std::exchange(entry.value.mark, {})));
+    }
+    if (is_stored) add_entry(entry);
   }
 
   void add_entry(const Entry& entry) {
@@ -130,6 +136,7 @@ class TableBuilder {
   MergeInput input_;
   IndexOptions options_;
   int64_t now_ms_ = runtime_.get_min_unix_time_ms();
+  int64_t latest_discarded_mark_ms_ = 0;
   MissingBlocks missing_;
   Table table_;
   std::vector<BlockBuilder> block_builders_;  // By section.
@@ -138,10 +145,10 @@ class TableBuilder {
 
 }  // namespace
 
-Task<Table> build_table(Runtime& runtime, MergeInput input, IndexOptions options) {
+Task<MergeOutput> build_table(Runtime& runtime, MergeInput input, IndexOptions options) {
   TableBuilder builder(runtime, std::move(input), options);
   co_await builder.merge_sections();
-  co_return builder.take_table();
+  co_return builder.take_output();
 }
 
 }  // namespace zonestore::lsm

@@ -18,8 +18,13 @@ struct MergeInput {
   int64_t mark_cutoff_ms = 0;                              // The mark section omits the marks up to this time.
 };
 
+struct MergeOutput {
+  Table table;
+  int64_t latest_discarded_mark_ms = 0;
+};
+
 // Merges the entries from the start of the interval into one table of about `options.table_bytes`, in short steps. The
 // table's interval is the part that was merged. Its blocks are not yet stored.
-Task<Table> build_table(Runtime& runtime, MergeInput input, IndexOptions options);
+Task<MergeOutput> build_table(Runtime& runtime, MergeInput input, IndexOptions options);
 
 }  // namespace zonestore::lsm

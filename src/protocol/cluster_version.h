@@ -35,6 +35,7 @@ enum class Feature : uint8_t {
   kSmallAppendCounts,
   kBufferedPieces,
   kRetainedReplicas,
+  kChangeGenerations,
 };
 
 constexpr uint32_t get_required_version(Feature feature) {
@@ -60,6 +61,7 @@ constexpr uint32_t get_required_version(Feature feature) {
     case Feature::kSmallAppendCounts:
     case Feature::kBufferedPieces:
     case Feature::kRetainedReplicas:
+    case Feature::kChangeGenerations:
       return 3;
   }
 }

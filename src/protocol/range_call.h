@@ -101,8 +101,9 @@ struct RangeCall {
     return request != nullptr && (request->has_read() || request->has_list() || request->has_list_parts_of_upload() ||
                                   request->has_list_parts_of_version());
   }
+  // 0 means that the call has not looked up the key, like the abort of a refused body, and keeps the earlier value.
   void report_generation(uint64_t value) const {
-    if (generation != nullptr) *generation = value;
+    if (generation != nullptr && value != 0) *generation = value;
   }
 
   // One pair is null.

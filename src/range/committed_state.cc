@@ -13,6 +13,7 @@ void CommittedState::apply_effects(const LogRecord& record, const pb::LogRecord*
   if (message != nullptr && !record.key.empty()) apply_object_effects(record.key, *message);
   if (!record.mark.empty()) apply_mark(record, message != nullptr ? *message : pb::LogRecord::default_instance());
   if (message == nullptr) return;
+  if (message->has_remove_object() && record.mark.empty()) index_.record_unmarked_deletion();
   for (const pb::Segment& segment : message->put_segments()) table_.put_segment(segment);
   for (const auto& [chunk, record_number] : record.moves) {
     index_.put_chunk(chunk.key, chunk.id, chunk.offset,

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "policy/etag.h"
+#include "protocol/generation.h"
 #include "protocol/object_attributes.h"
 #include "range/etag_history.h"
 #include "range/key_generation.h"
@@ -180,10 +181,11 @@ Result<void> LateRequestGuard::check_plan(const Request& request, MutationPlan& 
   const pb::WriteConditions& conditions = get_conditions(call, storage);
   if (has_marks(request)) {
     if (status) add_record_for_mark(call, plan);
-    const uint64_t generation = compute_generation(call.get_key(), *plan.key_state);
+    const uint64_t generation = compute_generation(call.get_key(), *plan.key_state, request.cluster_version);
     call.report_generation(generation);
     // The client of a completed upload recognizes its retry by kNoSuchUpload.
-    if (conditions.has_if_generation() && conditions.if_generation() != generation &&
+    if (conditions.has_if_generation() &&
+        !matches_generation(conditions.if_generation(), generation, call.write != nullptr && call.write->is_append) &&
         !has_error(status, ErrorCode::kNoSuchUpload)) {
       if (may_be_retried_append(call, plan, status)) return {};
       return make_error(ErrorCode::kPreconditionFailed, "the generation condition does not hold");
@@ -258,8 +260,10 @@ KeyMark LateRequestGuard::add_mark(const Request& request, MutationPlan& plan) {
   if (change == Change::kNone || !has_marks(request)) return {};
   const KeyState& state = *plan.key_state;
   // Lifecycle rules delete millions of old objects, and no late request can undo that.
-  if (is_expiration(call) && !is_within_mark_lifetime(state.mark.changed_ms, runtime_.get_min_unix_time_ms()))
+  if (is_expiration(call) && !is_within_mark_lifetime(state.mark.changed_ms, runtime_.get_min_unix_time_ms())) {
+    request.index.record_discarded_mark(state.mark.changed_ms);
     return {};
+  }
   LogRecord& record = plan.writes[find_object_record(plan).value_or(0)].record;
   if (change == Change::kBookkeeping) {
     if (state.mark.changed_ms != 0) record.mark = encode_mark(state.mark);
@@ -277,14 +281,11 @@ KeyMark LateRequestGuard::add_mark(const Request& request, MutationPlan& plan) {
       change == Change::kCreation || change == Change::kDeletion || change == Change::kDeletionOfMissingKey;
   if (mark.assigns_generation) record_replacement(request, state, mark, record);
   if (change == Change::kCreation) {
-    const pb::ObjectInfo& object = record.get_message().put_object();
     mark.assigns_etag = call.write != nullptr || call.request->has_complete_multipart();  // Not so a restore.
-    call.report_generation(compute_object_generation(call.get_key(), object.version(), object.attributes()));
   } else if (change == Change::kAppend) {
     mark.assigns_etag = call.write_response->object.size > state.object->size;
-  } else if (mark.assigns_generation) {
-    call.report_generation(compute_missing_generation(call.get_key(), mark.changed_ms));
   }
+  call.report_generation(compute_next_generation(call.get_key(), plan, mark, request.cluster_version));
   record.mark = encode_mark(mark);
   return mark;
 }

@@ -385,7 +385,10 @@ class MutationPlanner {
     const bool sets_uploaded_size = !current.is_appended && current.size > 0 && length > 0;
     if (!sets_hold && !sets_uploaded_size && !plan_.matches_deleted_trip) return {};
     ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(current.to_message(state_.attributes)));
-    if (sets_hold) set_legal_hold(attributes, true);
+    if (sets_hold) {
+      set_legal_hold(attributes, true);
+      advance_generation(attributes);
+    }
     if (sets_uploaded_size) attributes.set_uploaded_size(current.size);
     // Such an append commits only if its client has shown that its clock is behind.
     if (plan_.matches_deleted_trip) attributes.set_min_signed_s(write.signed_s);
@@ -501,8 +504,14 @@ class MutationPlanner {
     set_legal_hold(attributes, request.has_set_legal_hold() ? request.set_legal_hold() : has_legal_hold(attributes));
     if (request.has_set_tags()) *attributes.mutable_tags() = request.set_tags().tags();
     if (request.has_record_moved_size() && !attributes.has_moved_size()) attributes.set_moved_size(current_->size);
+    if (!request.has_record_moved_size()) advance_generation(attributes);
     get_last_message().set_set_attributes(attributes.SerializeAsString());
     return {};
+  }
+
+  // Also if the tags or the hold keep their value, because a late request must not undo that confirmation either.
+  void advance_generation(pb::ObjectAttributes& attributes) const {
+    if (is_feature_enabled(cluster_version_, Feature::kChangeGenerations)) attributes.set_change_lsn(lsn_);
   }
 
   Result<void> plan_date_correction(uint64_t version) {

@@ -66,7 +66,8 @@ void QueryExecutor::execute_query(RangeOperation& operation, Result<void> wait_s
   const pb::KeyInterval& keys = read_only_state_ ? *decided_keys : interval_;
   Result<void> status = operation.store_response(answer_query(state, keys, *operation.get_call().request));
   if (is_feature_enabled(root_store_.get_cluster_version(), Feature::kKeyMarks))
-    status = add_query_generation(state.get_index(), operation.get_call(), std::move(status));
+    status = add_query_generation(state.get_index(), operation.get_call(), root_store_.get_cluster_version(),
+                                  std::move(status));
   if (has_error(status, ErrorCode::kUnavailable)) {
     operation.start_task(repeat_query(operation));
   } else {

@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from support.raw_http import RawClient
+from support.raw_http import RawClient, read_response
 from support.s3 import MIB, list_keys, read_object
 
 GENERATION = "x-zonestore-generation"
@@ -26,31 +26,81 @@ def send(request, shared_cluster, bucket):
     return send_request
 
 
+def format_hold(status):
+    return f"<LegalHold><Status>{status}</Status></LegalHold>".encode()
+
+
 def get_result(response):
     assert GENERATION in response.headers
     return response.status, response.headers[GENERATION]
 
 
-def test_generation_changes_with_the_object_and_not_with_appends_or_tags(send):
+def test_generation_changes_with_each_mutation(send):
     status, missing = get_result(send("HEAD"))
     assert (status, get_result(send("GET"))) == (404, (404, missing))
     status, created = get_result(send("PUT", body=b"a", offset=0, generation=missing))
     assert status == 200
+    status, appended = get_result(send("PUT", body=b"b", offset=1, generation=created))
+    assert (status, get_result(send("HEAD"))) == (200, (200, appended))
+    status, tagged = get_result(send("PUT", "?tagging", TAGS, generation=appended))
+    assert status == 200
     responses = [
-        send("PUT", body=b"b", offset=1, generation=created),
-        send("PUT", "?tagging", TAGS, generation=created),
         send("GET"),
         send("GET", "?tagging"),
         send("GET", Range="bytes=9-"),
         send("GET", **{"If-Match": "other"}),
         send("PUT", body=b"c", offset=9),
+        send("PUT", body=b"c", offset=0, generation=created),
     ]
-    assert list(map(get_result, responses)) == [(status, created) for status in (200, 200, 200, 200, 416, 412, 400)]
-    status, replaced = get_result(send("PUT", body=b"ab", generation=created))
+    assert list(map(get_result, responses)) == [(status, tagged) for status in (200, 200, 416, 412, 400, 400)]
+    status, replaced = get_result(send("PUT", body=b"ab", generation=tagged))
     assert (status, get_result(send("HEAD"))) == (200, (200, replaced))
     status, deleted = get_result(send("DELETE", generation=replaced))
     assert (status, get_result(send("HEAD"))) == (204, (404, deleted))
-    assert len({missing, created, replaced, deleted}) == 4
+    assert len({missing, created, appended, tagged, replaced, deleted}) == 6
+
+
+@pytest.mark.parametrize("change", ["append", "close", "tags", "hold"])
+def test_only_appends_may_name_a_generation_from_before_a_change(send, change):
+    created = send("PUT", body=b"a", offset=0).headers[GENERATION]
+    changes = {
+        "append": lambda: send("PUT", body=b"b", offset=1, generation=created),
+        "close": lambda: send("PUT", offset=1, generation=created, **{"x-zonestore-final": "true"}),
+        "tags": lambda: send("PUT", "?tagging", TAGS, generation=created),
+        "hold": lambda: send("PUT", "?legal-hold", format_hold("ON"), generation=created),
+    }
+    status, current = get_result(changes[change]())
+    assert status == 200
+    responses = [
+        send("PUT", body=b"late", generation=created),
+        send("DELETE", "?tagging", generation=created),
+        send("PUT", "?legal-hold", format_hold("OFF"), generation=created),
+        send("DELETE", generation=created),
+    ]
+    assert list(map(get_result, responses)) == [(412, current)] * len(responses)
+    size = int(send("HEAD").headers["Content-Length"])
+    assert send("PUT", body=b"c", offset=size, generation=created).status == (409 if change == "close" else 200)
+
+
+def test_generation_does_not_return_with_an_earlier_hold(send):
+    send("PUT", body=b"a", offset=0)
+    generations = [
+        send("PUT", "?legal-hold", format_hold(value)).headers[GENERATION] for value in ("ON", "OFF", "ON", "ON")
+    ]
+    assert len(set(generations)) == len(generations)
+
+
+@pytest.mark.parametrize("endpoint_index", [0, -1])
+def test_refusal_of_a_staged_body_has_the_generation(shared_cluster, raw_client, bucket, endpoint_index):
+    path, size = f"/{bucket}/key", 24 * MIB
+    generation = raw_client.send_request("PUT", path, body=b"old").headers[GENERATION]
+    client = RawClient(shared_cluster.endpoints[endpoint_index], shared_cluster.credentials)
+    headers = {CONDITION: generation, "Content-Length": str(size)}
+    with client.start_request("PUT", path, headers) as connection:
+        connection.sendall(bytes(size - 1))  # That exceeds the sockets' buffers, so the staging has begun.
+        current = raw_client.send_request("PUT", path, body=b"new").headers[GENERATION]
+        connection.sendall(bytes(1))
+        assert get_result(read_response(connection)) == (412, current)
 
 
 def test_mutation_with_another_generation_has_no_effect(send, s3, bucket):
@@ -66,7 +116,7 @@ def test_mutation_with_another_generation_has_no_effect(send, s3, bucket):
             send("PUT", generation=generation, **{"x-amz-copy-source": f"/{bucket}/source"}),
             send("PUT", "?tagging", TAGS, generation=generation),
             send("DELETE", "?tagging", generation=generation),
-            send("PUT", "?legal-hold", b"<LegalHold><Status>ON</Status></LegalHold>", generation=generation),
+            send("PUT", "?legal-hold", format_hold("ON"), generation=generation),
             send("DELETE", generation=generation),
         ]
         assert list(map(get_result, responses)) == [(412, current)] * len(responses)

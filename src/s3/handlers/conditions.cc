@@ -5,6 +5,7 @@
 
 #include "policy/etag.h"
 #include "policy/zone_floors.h"
+#include "protocol/generation.h"
 #include "protocol/object_attributes.h"
 #include "range/write_rules.h"
 #include "s3/object_etag.h"
@@ -139,10 +140,11 @@ void add_write_conditions(const S3Request& request, pb::WriteConditions& conditi
   conditions.set_if_generation(is_valid ? generation : 0);
 }
 
-bool names_other_generation(const S3Request& request) {
+bool names_other_generation(const S3Request& request, bool is_append) {
   pb::WriteConditions conditions;
   add_write_conditions(request, conditions);
-  return conditions.has_if_generation() && conditions.if_generation() != request.generation;
+  return conditions.has_if_generation() &&
+         !matches_generation(conditions.if_generation(), request.generation, is_append);
 }
 
 std::string serialize_write_conditions(const S3Request& request) {

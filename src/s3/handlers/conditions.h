@@ -39,7 +39,7 @@ void add_write_conditions(const S3Request& request, pb::WriteConditions& conditi
 // Returns the same conditions, for WriteRequest.
 std::string serialize_write_conditions(const S3Request& request);
 // Whether the request has a condition on the generation that differs from the one which the key's owner has reported.
-bool names_other_generation(const S3Request& request);
+bool names_other_generation(const S3Request& request, bool is_append);
 
 // Returns nothing for a malformed header or several ranges, which S3 ignores.
 std::optional<ByteRange> parse_range(std::string_view header);

@@ -93,7 +93,7 @@ Task<Result<void>> append_object(S3Request& request) {
   const Result<WriteResponse> result = co_await request.objects.write_object(request.name, write, body);
   // The owner has ignored the conditions of what might have been a retry.
   if ((has_error(result, ErrorCode::kOffsetConflict) || has_error(result, ErrorCode::kOffsetOverlap)) &&
-      names_other_generation(request)) {
+      names_other_generation(request, /*is_append=*/true)) {
     co_return make_error(S3Error::kPreconditionFailed, "the generation condition does not hold");
   }
   ZS_CO_TRY(result);

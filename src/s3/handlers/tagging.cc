@@ -54,7 +54,8 @@ Task<Result<void>> put_object_tagging(S3Request& request) {
   conditions.set_if_held(!permission);
   const Result<void> result =
       co_await request.objects.set_tags(request.name, std::move(attributes), std::move(conditions));
-  if (!permission && has_error(result, ErrorCode::kPreconditionFailed) && !names_other_generation(request))
+  if (!permission && has_error(result, ErrorCode::kPreconditionFailed) &&
+      !names_other_generation(request, /*is_append=*/false))
     co_return permission;
   ZS_CO_TRY(result);
   co_return co_await request.send_status(200);

@@ -150,7 +150,7 @@ struct Owner {
 
   Delivery name_generation() {
     Delivery delivery;
-    delivery.conditions.set_if_generation(compute_generation(key, find_key()));
+    delivery.conditions.set_if_generation(compute_generation(key, find_key(), cluster_version));
     return delivery;
   }
 
@@ -318,7 +318,7 @@ TEST_F(LateRequestGuardTest, FormerEtagsSurviveAFailoverForTheMarkLifetime) {
   EXPECT_EQ(delete_object(name_etag()), kWaits);
 }
 
-TEST_F(LateRequestGuardTest, GenerationIsAProofUnlessAnAppendFollowedIt) {
+TEST_F(LateRequestGuardTest, GenerationIsAProofOfTheChangeThatAssignedIt) {
   ASSERT_EQ(delete_object(), kExecuted);
   const Delivery missing = name_generation();
   EXPECT_EQ(generation, missing.conditions.if_generation());
@@ -328,7 +328,7 @@ TEST_F(LateRequestGuardTest, GenerationIsAProofUnlessAnAppendFollowedIt) {
   EXPECT_EQ(generation, created.conditions.if_generation());
   EXPECT_EQ(append_byte(missing), kFailed);
   EXPECT_EQ(append_byte(created), kExecuted);
-  EXPECT_EQ(delete_object(created), kWaits);
+  EXPECT_EQ(delete_object(created), kFailed);
   ASSERT_EQ(delete_object(kAfterWait), kExecuted);
   EXPECT_EQ(append_byte(missing), kFailed);
 
