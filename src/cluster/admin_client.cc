@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "base/log.h"
+#include "protocol/cluster_version.h"
 #include "protocol/target_methods.h"
 
 namespace zonestore {
@@ -88,6 +89,13 @@ Task<Result<uint32_t>> AdminClient::finalize_upgrade() {
           "nothing was changed, because a controller still runs release 0.3.0. Upgrade every node first");
     }
     ZS_CO_TRY(response);
+    if (response->pending_step().empty() && response->cluster_version() < kMaxClusterVersion) {
+      co_return make_error(
+          ErrorCode::kInvalidArgument,
+          "the cluster has cluster_version={}, expected {}, because a controller still runs an earlier "
+          "release. Upgrade every node first",
+          response->cluster_version(), kMaxClusterVersion);
+    }
     if (response->pending_step().empty()) co_return response->cluster_version();
     if (environment_.runtime.get_time() >= deadline) {
       co_return make_error(ErrorCode::kTimeout,

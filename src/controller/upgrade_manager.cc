@@ -79,11 +79,13 @@ Task<Result<void>> UpgradeManager::commit_next_step() {
   if (cluster.cluster_id() != state_.cluster_id)
     co_return make_error(ErrorCode::kConflict, "etcd no longer has cluster_id={:016x}", state_.cluster_id);
   record_versions(cluster);  // An earlier attempt may have been applied.
-  const int64_t reference_time_ms = summarize_cluster(state_).reference_time_ms;
-  const pb::ClusterVersion version = encode_cluster_version(
-      {.number = required_number_,
-       .finalization_time_ms =
-           reference_time_ms != 0 ? reference_time_ms : state_.environment.runtime.get_unix_time_ms()});
+  int64_t time_ms = state_.cluster_version.finalization_time_ms;
+  if (state_.cluster_version.number == kMinClusterVersion) {
+    time_ms = summarize_cluster(state_).reference_time_ms;
+    if (time_ms == 0) time_ms = state_.environment.runtime.get_unix_time_ms();
+  }
+  const pb::ClusterVersion version =
+      encode_cluster_version({.number = required_number_, .finalization_time_ms = time_ms});
   if (required_number_ > announced_version_.number) {
     ZS_PROBE("upgrade.announced");
     *cluster.mutable_announced_version() = version;

@@ -32,6 +32,7 @@ class BucketClient {
   // See RangeClient::stage_copies(). It sets the key and the bucket generation. Requires: a request has succeeded.
   Task<Result<pb::StageCopiesResponse>> stage_copies(std::string_view object_key, pb::StageCopiesRequest& request);
   bool can_stage_copies() const { return ranges_->can_stage_copies(); }
+  bool can_stage_pieces() const { return ranges_->can_stage_pieces(); }
 
  private:
   template <typename Response, typename Request>

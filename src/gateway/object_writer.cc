@@ -72,7 +72,7 @@ Task<Result<WriteResponse>> ObjectWriter::start_large_body(TaskScope& refresh_sc
   ObjectReader* const source = body_.get_stored_source();
   const bool copies_chunks = source != nullptr && client_.can_stage_copies() && BodyCopier::is_worthwhile(*source);
   // Only the log raises a staged body's size, which quotas count.
-  if (!copies_chunks && client_.can_stage_copies() && request.body_offset >= kMinDirectBodyBytes)
+  if (!copies_chunks && client_.can_stage_pieces() && request.body_offset >= kMinDirectBodyBytes)
     max_direct_offset_ = request.body_offset;
   ZS_CO_TRY(co_await (copies_chunks ? stage_copy(*source) : stage_pieces()));
   co_return {};

@@ -18,7 +18,7 @@ class PieceWriter {
   void register_handlers(RpcDispatcher& dispatcher);
   // Stages as many of the chunks of `piece` as the owner accepts, and removes them from it. After an error, the
   // remaining chunks may still become staged, so they must be sent with the same boundaries.
-  // Requires: `piece` has WriteStep::kStageBody and its chunk checksums, and client.can_stage_copies().
+  // Requires: `piece` has WriteStep::kStageBody and its chunk checksums, and client.can_stage_pieces().
   Task<Result<void>> stage_chunks(BucketClient& client, std::string_view key, WriteRequest& piece);
 
  private:

@@ -39,6 +39,7 @@ class RangeClient {
   // Errors: kOverloaded.
   Task<Result<void>> request_grant(std::string key, const Caller* caller);
   bool can_stage_copies() const { return is_feature_enabled(view_.get_cluster_version(), Feature::kChunkCopies); }
+  bool can_stage_pieces() const { return is_feature_enabled(view_.get_cluster_version(), Feature::kBufferedPieces); }
   // Makes one attempt, which does not wait for a turn. Requires: can_stage_copies().
   Task<Result<pb::StageCopiesResponse>> stage_copies(const pb::StageCopiesRequest& request, const Caller* caller);
 

@@ -41,7 +41,9 @@ Task<Result<void>> RootStore::update_root(std::function<void(pb::RangeRoot&)> mo
   if (ClusterVersion version = view_.get_cluster_version(); version.number > get_cluster_version().number) {
     ZS_PROBE("root.cluster_version_raised");
     // With the upper bound, a wrong clock would store a time in the far future.
-    version.finalization_time_ms = std::max(version.finalization_time_ms, runtime_.get_min_unix_time_ms());
+    version.finalization_time_ms = get_cluster_version().number == kMinClusterVersion
+                                       ? std::max(version.finalization_time_ms, runtime_.get_min_unix_time_ms())
+                                       : get_cluster_version().finalization_time_ms;
     raise_cluster_version(updated, version);
   }
   updated.set_sequence(root_.sequence() + 1);

@@ -1,4 +1,4 @@
-"""Upgrades a cluster of the previous release's real binary under the audit, and checks that it is then refused."""
+"""Upgrades a cluster of an earlier release's real binary under the audit, and checks that it is then refused."""
 
 import base64
 import dataclasses
@@ -22,8 +22,10 @@ from support.faults import (
 )
 from support.operations import connect_client, fetch_probe, get_node_statuses
 from support.previous_release import (
-    PREVIOUS_BINARY,
+    CLUSTER_VERSION,
+    OLDEST_RELEASE,
     PREVIOUS_RELEASE,
+    RELEASE_PARAMETERS,
     restart_node,
     run_cluster_command,
     run_previous_cluster,
@@ -40,9 +42,15 @@ from audit.recorder import Recorder
 from audit.s3_protocol import Store
 from audit.workload import GENERATION_S, Workload, read_back_objects, run_clients
 
-pytestmark = pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=f"{PREVIOUS_BINARY} has not been built")
 
-HANDSHAKE_REFUSAL = "supports at most cluster_version=1, but the cluster has cluster_version=2"
+@pytest.fixture(params=RELEASE_PARAMETERS)
+def release(request):
+    return request.param
+
+
+def format_handshake_refusal(release):
+    cluster_state = f"the cluster has cluster_version={CLUSTER_VERSION}"
+    return f"supports at most cluster_version={release.cluster_version}, but {cluster_state}"
 
 
 def run_clients_until(workload, stop_event):
@@ -122,15 +130,15 @@ def read_durable_keys(cluster):
     return {key: value for key, value in revisions.items() if not key.startswith(("leader", "term", "controllers/"))}
 
 
-def upgrade_with_a_downgrade(cluster):
-    release = run_command(BINARY, "--version").split()[1]
+def upgrade_with_a_downgrade(cluster, release):
+    current_name = run_command(BINARY, "--version").split()[1]
     controllers, gateways, targets = (list_names(cluster, role) for role in ("controller", "gateway", "target"))
-    assert "still runs release 0.3.0" in run_refused_command(BINARY, cluster, "upgrade", "finalize")
+    assert "a controller still runs" in run_refused_command(BINARY, cluster, "upgrade", "finalize")
 
-    # These nodes register with a controller that does not know their version fields.
+    # These nodes register with a controller of the earlier release.
     new_gateway, old_gateway = gateways
     first_half = [*targets[::2], new_gateway]
-    binaries = {new_gateway: BINARY, old_gateway: PREVIOUS_BINARY}
+    binaries = {new_gateway: BINARY, old_gateway: release.binary}
     install_binary(cluster, first_half, BINARY)
     for gateway in (old_gateway, new_gateway, old_gateway):
         move_ranges_to(cluster, gateway, binaries)
@@ -139,39 +147,37 @@ def upgrade_with_a_downgrade(cluster):
     install_binary(cluster, controllers[1:], BINARY)
     cluster.signal_node(controllers[0], signal.SIGTERM)
     wait_until(lambda: find_active_controller(cluster) in controllers[1:], "an upgraded controller is active")
-    run_cluster_command(PREVIOUS_BINARY, cluster, "cluster", "start", controllers[0])
+    run_cluster_command(release.binary, cluster, "cluster", "start", controllers[0])
     upgraded_names = first_half + controllers[1:]
     all_names = controllers + targets + gateways
-    expected = {name: release if name in upgraded_names else PREVIOUS_RELEASE for name in all_names}
+    expected = {name: current_name if name in upgraded_names else release.name for name in all_names}
     wait_until(lambda: list_releases(cluster) == expected, f"the status shows the versions {expected}")
     pause_owner(cluster)
     refusal = run_refused_command(BINARY, cluster, "upgrade", "finalize")
     assert [name for name in all_names if name in refusal] == [name for name in all_names if name not in upgraded_names]
 
-    install_binary(cluster, [targets[0], new_gateway], PREVIOUS_BINARY)
-    assert {targets[0], new_gateway} < {
-        name for name, node in list_releases(cluster).items() if node == PREVIOUS_RELEASE
-    }
+    install_binary(cluster, [targets[0], new_gateway], release.binary)
+    assert {targets[0], new_gateway} < {name for name, node in list_releases(cluster).items() if node == release.name}
 
     install_binary(cluster, [controllers[0], targets[0], *targets[1::2], new_gateway], BINARY)
     cluster.signal_node(old_gateway, signal.SIGTERM)
     assert old_gateway in run_refused_command(BINARY, cluster, "upgrade", "finalize")
     cluster.start_node(old_gateway)
     wait_until(lambda: "upgrade finalize" in cluster.get_status()["upgrade_advice"], "the status advises to finalize")
-    assert cluster.get_status()["cluster_version"] == 1
-    assert "cluster_version=2" in cluster.run_command("upgrade", "finalize")
+    assert cluster.get_status()["cluster_version"] == release.cluster_version
+    assert f"cluster_version={CLUSTER_VERSION}" in cluster.run_command("upgrade", "finalize")
     status = cluster.get_status()
-    assert (status["cluster_version"], status["upgrade_advice"]) == (2, "")
-    assert set(list_releases(cluster).values()) == {release}
+    assert (status["cluster_version"], status["upgrade_advice"]) == (CLUSTER_VERSION, "")
+    assert set(list_releases(cluster).values()) == {current_name}
 
 
-def check_that_old_nodes_are_refused(cluster):
+def check_that_old_nodes_are_refused(cluster, release):
     standby = next(name for name in list_names(cluster, "controller") if name != find_active_controller(cluster))
     gateway, target = find_busiest_gateway(cluster), list_names(cluster, "target")[0]
     for name in (gateway, target, standby):
-        restart_node(cluster, name, PREVIOUS_BINARY, signal.SIGKILL)
+        restart_node(cluster, name, release.binary, signal.SIGKILL)
     for name in (gateway, target, standby):
-        wait_for_log_text(cluster, name, HANDSHAKE_REFUSAL)
+        wait_for_log_text(cluster, name, format_handshake_refusal(release))
     wait_until_ranges_leave(cluster, gateway)
     for name in (gateway, target):
         assert not fetch_probe(cluster.get_node(name), "/ready").ok
@@ -181,9 +187,9 @@ def check_that_old_nodes_are_refused(cluster):
     wait_until_healthy(cluster)
 
 
-def test_promises_hold_during_a_rolling_upgrade(tmp_path_factory, tmp_path):
+def test_promises_hold_during_a_rolling_upgrade(release, tmp_path_factory, tmp_path):
     shape = {"gateways": 2, "targets": 4, "coordinators": 3, "drives": 1, "drive_size": "1GiB", "zone_size": "2MiB"}
-    with run_previous_cluster(tmp_path_factory.mktemp("cluster"), **shape) as cluster:
+    with run_previous_cluster(release, tmp_path_factory.mktemp("cluster"), **shape) as cluster:
         store = Store(cluster.endpoints, "audit", **cluster.credentials)
         assert Recorder(store, tmp_path).execute_request(Request("create_bucket", "")).status == 200
         locate_command = [str(BINARY), "locate", "--dir", str(cluster.directory)]
@@ -194,15 +200,15 @@ def test_promises_hold_during_a_rolling_upgrade(tmp_path_factory, tmp_path):
         with ThreadPoolExecutor() as executor:
             clients = executor.submit(run_clients_until, workload, stop_event)
             try:
-                upgrade_with_a_downgrade(cluster)
+                upgrade_with_a_downgrade(cluster, release)
                 finalization_s = time.monotonic()
-                check_that_old_nodes_are_refused(cluster)
+                check_that_old_nodes_are_refused(cluster, release)
                 time.sleep(GENERATION_S)  # The clients write keys that have only the new formats.
             finally:
                 stop_event.set()
             clients.result()
         rebuild_etcd(cluster)
-        assert cluster.get_status()["cluster_version"] == 2
+        assert cluster.get_status()["cluster_version"] == CLUSTER_VERSION
         read_back_objects(workload)
 
     history = load_history(tmp_path)
@@ -214,10 +220,10 @@ def test_promises_hold_during_a_rolling_upgrade(tmp_path_factory, tmp_path):
 
 
 @pytest.fixture
-def upgraded_cluster(tmp_path):
+def upgraded_cluster(release, tmp_path):
     """All nodes run the current binary, and the upgrade is not finalized."""
     shape = {"gateways": 1, "targets": 3, "drives": 1, "drive_size": "64MiB", "zone_size": "1MiB"}
-    with run_previous_cluster(tmp_path, **shape) as cluster:
+    with run_previous_cluster(release, tmp_path, **shape) as cluster:
         connect_client(cluster).create_bucket(Bucket="trips")
         cluster.stop()
         cluster.start()
@@ -225,6 +231,8 @@ def upgraded_cluster(tmp_path):
         yield cluster
 
 
+@OLDEST_RELEASE.make_skip_mark()
+@pytest.mark.parametrize("release", [OLDEST_RELEASE])
 def test_new_commands_and_headers_need_the_finalization(upgraded_cluster):
     cluster = upgraded_cluster
     raw_client = RawClient(cluster.endpoints[0], cluster.credentials)
@@ -247,13 +255,35 @@ def test_new_commands_and_headers_need_the_finalization(upgraded_cluster):
         cluster.run_command(*command)
 
 
-def test_previous_release_reads_all_that_was_stored_before_the_finalization(tmp_path):
-    with run_previous_cluster(tmp_path, **SHAPE) as cluster:
+@PREVIOUS_RELEASE.make_skip_mark()
+@pytest.mark.parametrize("release", [PREVIOUS_RELEASE])
+def test_finalization_keeps_the_generations_of_appends_and_the_proofs_of_dates(upgraded_cluster):
+    cluster = upgraded_cluster
+    raw_client = RawClient(cluster.endpoints[0], cluster.credentials)
+    date = raw_client.send_request("HEAD", "/trips/trip").headers["Last-Modified"]
+
+    def append_byte(offset, headers):
+        response = raw_client.send_request(
+            "PUT", "/trips/open", {"x-amz-write-offset-bytes": str(offset)} | headers, b"a"
+        )
+        assert response.status == 200
+        return {"x-zonestore-if-generation-match": response.headers["x-zonestore-generation"]}
+
+    condition = append_byte(0, {})
+    assert append_byte(1, condition) == condition  # An owner of the previous release would refuse another value.
+    cluster.run_command("upgrade", "finalize")
+    append_byte(2, condition)
+    assert raw_client.send_request("DELETE", "/trips/open", condition).status == 412
+    assert raw_client.send_request("GET", "/trips/trip", {"If-Modified-Since": date}).status == 304
+
+
+def test_previous_release_reads_all_that_was_stored_before_the_finalization(release, tmp_path):
+    with run_previous_cluster(release, tmp_path, **SHAPE) as cluster:
         cluster.stop()
         cluster.start()
         manifest = populate_cluster(cluster)
         cluster.stop()
-        run_cluster_command(PREVIOUS_BINARY, cluster, "cluster", "up")
+        run_cluster_command(release.binary, cluster, "cluster", "up")
         client = connect_client(cluster)
         contents = {key: read_object(client, BUCKET, key) for key in list_keys(client, BUCKET)}
         assert {key: hashlib.sha256(body).hexdigest() for key, body in contents.items()} == manifest["digests"]
@@ -263,23 +293,23 @@ def test_previous_release_reads_all_that_was_stored_before_the_finalization(tmp_
         wait_until_healthy(cluster)
 
 
-def test_rebuild_does_not_finalize_an_upgrade(upgraded_cluster):
+def test_rebuild_does_not_finalize_an_upgrade(release, upgraded_cluster):
     cluster = upgraded_cluster
     rebuild_etcd(cluster)
-    assert cluster.get_status()["cluster_version"] == 1
+    assert cluster.get_status()["cluster_version"] == release.cluster_version
     cluster.stop()
-    run_cluster_command(PREVIOUS_BINARY, cluster, "cluster", "up")
+    run_cluster_command(release.binary, cluster, "cluster", "up")
     assert read_object(connect_client(cluster), "trips", "trip") == b"samples"
 
 
-def test_previous_release_changes_nothing_in_a_finalized_cluster(upgraded_cluster):
+def test_previous_release_changes_nothing_in_a_finalized_cluster(release, upgraded_cluster):
     cluster = upgraded_cluster
     cluster.run_command("upgrade", "finalize")
     access_keys = cluster.run_command("key", "list")
     commands = [("key", "add"), ("key", "remove", cluster.credentials["access_key_id"]), ("drain", "gateway-0")]
     with ThreadPoolExecutor() as executor:
-        for refusal in executor.map(lambda command: run_refused_command(PREVIOUS_BINARY, cluster, *command), commands):
-            assert HANDSHAKE_REFUSAL in refusal
+        for refusal in executor.map(lambda command: run_refused_command(release.binary, cluster, *command), commands):
+            assert format_handshake_refusal(release) in refusal
     assert cluster.run_command("key", "list") == access_keys
 
     # Among nodes of the previous release, no handshake fails.
@@ -287,17 +317,22 @@ def test_previous_release_changes_nothing_in_a_finalized_cluster(upgraded_cluste
     kill_nodes(cluster, names)
     keys = read_durable_keys(cluster)
     for name in names:
-        run_cluster_command(PREVIOUS_BINARY, cluster, "cluster", "start", name)
+        run_cluster_command(release.binary, cluster, "cluster", "start", name)
     wait_for_log_text(cluster, "controller-0", "cannot load the cluster from etcd")
-    assert "/zonestore/cluster is malformed" in run_refused_command(PREVIOUS_BINARY, cluster, "rebuild", "--halt")
+    etcd_refusal = "/zonestore/cluster is malformed" if release == OLDEST_RELEASE else "expected at most 2"
+    assert etcd_refusal in run_refused_command(release.binary, cluster, "rebuild", "--halt")
     assert read_durable_keys(cluster) == keys
 
     # Without etcd, only the drives know the version.
-    run_cluster_command(PREVIOUS_BINARY, cluster, "cluster", "up", "--empty-etcd")
+    run_cluster_command(release.binary, cluster, "cluster", "up", "--empty-etcd")
     for name in list_names(cluster, "target"):
-        wait_for_log_text(cluster, name, "zone has format version=3")
-    run_refused_command(PREVIOUS_BINARY, cluster, "rebuild")
+        wait_for_log_text(
+            cluster,
+            name,
+            "zone has format version=3" if release == OLDEST_RELEASE else f"cluster_version={CLUSTER_VERSION}",
+        )
+    run_refused_command(release.binary, cluster, "rebuild")
 
     rebuild_etcd(cluster)
-    assert cluster.get_status()["cluster_version"] == 2
+    assert cluster.get_status()["cluster_version"] == CLUSTER_VERSION
     assert read_object(connect_client(cluster), "trips", "trip") == b"samples"

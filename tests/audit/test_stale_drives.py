@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from support.faults import crash_nodes, find_busiest_gateway, kill_nodes, list_names, start_nodes, wait_until_healthy
 from support.operations import connect_client
-from support.previous_release import PREVIOUS_BINARY, restart_node, run_cluster_command, run_previous_cluster
+from support.previous_release import RELEASE_PARAMETERS, restart_node, run_cluster_command, run_previous_cluster
 from support.process import BINARY, wait_until
 from support.s3 import append_object, read_object
 
@@ -79,11 +79,11 @@ def test_promises_hold_while_two_drives_are_readmitted_twice(start_cluster, tmp_
     assert check_history(load_history(tmp_path)) == []
 
 
-@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=f"{PREVIOUS_BINARY} has not been built")
+@pytest.mark.parametrize("release", RELEASE_PARAMETERS)
 @pytest.mark.parametrize("upgraded_role", ["controller", "gateway", "target"])
-def test_writes_resume_with_a_stale_drive_during_an_upgrade(tmp_path, tmp_path_factory, upgraded_role):
+def test_writes_resume_with_a_stale_drive_during_an_upgrade(tmp_path, tmp_path_factory, release, upgraded_role):
     shape = {"gateways": 1, "targets": 3, "drives": 1, "drive_size": "64MiB", "zone_size": "1MiB"}
-    with run_previous_cluster(tmp_path, **shape) as cluster:
+    with run_previous_cluster(release, tmp_path, **shape) as cluster:
         client = connect_client(cluster, attempt_count=1)
         client.create_bucket(Bucket="trips")
         append_object(client, "trips", "trip", 0, b"first")
@@ -91,7 +91,7 @@ def test_writes_resume_with_a_stale_drive_during_an_upgrade(tmp_path, tmp_path_f
         data_directory, image_directory = cluster.get_node(target)["data_directory"], tmp_path_factory.mktemp("image")
         kill_nodes(cluster, [target])
         shutil.copytree(data_directory, image_directory, dirs_exist_ok=True)
-        run_cluster_command(PREVIOUS_BINARY, cluster, "cluster", "start", target)
+        run_cluster_command(release.binary, cluster, "cluster", "start", target)
         for name in list_names(cluster, upgraded_role):
             restart_node(cluster, name, BINARY)
         wait_until_healthy(cluster)
@@ -99,8 +99,9 @@ def test_writes_resume_with_a_stale_drive_during_an_upgrade(tmp_path, tmp_path_f
         kill_nodes(cluster, [target])
         shutil.copytree(image_directory, data_directory, dirs_exist_ok=True)
         shutil.rmtree(image_directory)
-        target_binary = BINARY if upgraded_role == "target" else PREVIOUS_BINARY
+        target_binary = BINARY if upgraded_role == "target" else release.binary
         run_cluster_command(target_binary, cluster, "cluster", "start", target)
         wait_until(lambda: try_append(client, offset=5, body=b"second"), "an append succeeds", timeout_s=10)
-        assert "erasing stale drive" in Path(cluster.directory, "logs", f"{target}.log").read_text()
+        is_erased = "erasing stale drive" in Path(cluster.directory, "logs", f"{target}.log").read_text()
+        assert is_erased == (release.cluster_version == 1)
         assert read_object(client, "trips", "trip") == b"firstsecond"

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from support.full_cluster import FILLER_BODY, SHAPE, connect_without_retries, fill_cluster_completely
 from support.operations import connect_client
-from support.previous_release import PREVIOUS_BINARY, run_previous_cluster
+from support.previous_release import OLDEST_RELEASE, run_previous_cluster
 from support.process import BINARY, wait_until
 from support.raw_http import RawClient
 from support.s3 import KIB, append_object, expect_error, list_keys, read_object
@@ -264,9 +264,9 @@ def test_kept_objects_and_the_setting_survive_a_crash_and_a_rebuild(start_cluste
         assert (restored["Body"].read(), restored["Metadata"]) == (key.encode(), {"vin": "7"})
 
 
-@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=f"{PREVIOUS_BINARY} has not been built")
+@OLDEST_RELEASE.make_skip_mark()
 def test_moves_are_refused_as_before_until_the_upgrade_is_finalized(tmp_path):
-    with run_previous_cluster(tmp_path, **SHAPE) as cluster:
+    with run_previous_cluster(OLDEST_RELEASE, tmp_path, **SHAPE) as cluster:
         cluster.stop()
         cluster.start()
         s3 = connect_client(cluster)

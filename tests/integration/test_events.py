@@ -16,7 +16,7 @@ import requests
 from support.full_cluster import SHAPE, fill_cluster_completely
 from support.operations import connect_client, list_problem_codes
 from support.ports import reserve_port_block
-from support.previous_release import PREVIOUS_BINARY, run_previous_cluster
+from support.previous_release import OLDEST_RELEASE, run_previous_cluster
 from support.process import BINARY, REPOSITORY_ROOT, run_command, run_failing_command, wait_until
 from support.raw_http import RawClient
 from support.relay import run_relay
@@ -366,9 +366,11 @@ def test_example_consumer_stores_each_event_once_and_lists_dropped_keys(
     assert read_output() == [("ObjectCreated:Append", "a +"), ("Listed:Open", "b"), ("Listed:Open", "c")]
 
 
-@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="the previous release is not built")
+@OLDEST_RELEASE.make_skip_mark()
 def test_events_need_the_finalization(tmp_path, receiver):
-    with run_previous_cluster(tmp_path, gateways=1, targets=3, drives=1, drive_size="256MiB") as cluster:
+    with run_previous_cluster(
+        OLDEST_RELEASE, tmp_path, gateways=1, targets=3, drives=1, drive_size="256MiB"
+    ) as cluster:
         cluster.stop()
         cluster.start()
         client = connect_client(cluster)

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 from support.faults import wait_until_healthy
 from support.operations import connect_client
+from support.previous_release import CLUSTER_VERSION
 from support.process import BINARY
 from support.raw_http import RawClient
 from support.s3 import append_object, create_client, list_keys, read_object
@@ -20,7 +21,7 @@ from support.stored_cluster import (
 )
 from support.stored_features import check_features
 
-VERSION_1_RELEASES = ("0.1.", "0.2.", "0.3.")
+CLUSTER_VERSIONS = {"0.1": 1, "0.2": 1, "0.3": 1, "0.4": 2, "0.5": 3}
 
 
 def migrate_etag(key, etag, size):
@@ -41,8 +42,8 @@ def run_cluster_up(cluster):
 def test_stored_cluster_is_readable_and_writable_before_and_after_finalization(archive_path, tmp_path):
     with open_stored_cluster(archive_path, tmp_path) as cluster:
         manifest = json.loads((tmp_path / "manifest.json").read_text())
-        is_finalized = not archive_path.name.startswith(VERSION_1_RELEASES)
-        if is_finalized:
+        stored_version = CLUSTER_VERSIONS[archive_path.name[:3]]
+        if stored_version > 1:
             check_features(cluster, manifest["features"])
         client = connect_client(cluster)
         digests = {
@@ -71,20 +72,20 @@ def test_stored_cluster_is_readable_and_writable_before_and_after_finalization(a
         client.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]})
         assert read_object(client, BUCKET, UPLOAD_KEY) == b"staged part"
 
-        assert cluster.get_status()["cluster_version"] == (2 if is_finalized else 1)
+        assert cluster.get_status()["cluster_version"] == stored_version
         contents = {key: read_object(client, BUCKET, key) for key in list_keys(client, BUCKET)}
         description = describe_bucket(client)
-        assert ("zonestore upgrade finalize" in run_cluster_up(cluster)) != is_finalized
+        assert ("zonestore upgrade finalize" in run_cluster_up(cluster)) == (stored_version < CLUSTER_VERSION)
         cluster.run_command("upgrade", "finalize")
         append_object(vehicle, BUCKET, OPEN_TRIP, len(contents[OPEN_TRIP]), b"finalized")
         contents[OPEN_TRIP] += b"finalized"
         description["objects"][OPEN_TRIP] = describe_bucket(client)["objects"][OPEN_TRIP]
         cluster.stop()
         assert "zonestore upgrade finalize" not in run_cluster_up(cluster)
-        assert cluster.get_status()["cluster_version"] == 2
+        assert cluster.get_status()["cluster_version"] == CLUSTER_VERSION
         assert {key: read_object(client, BUCKET, key) for key in list_keys(client, BUCKET)} == contents
         assert describe_bucket(client) == description
-        if is_finalized:
+        if stored_version > 1:
             return
         # Version 0.2.0 did not record a second change within an object's second, so its date proves nothing.
         for key in manifest["bucket"]["objects"]:

@@ -1,19 +1,39 @@
-"""Runs nodes of the previous release, whose binary `scripts/test` builds from the repository's history."""
+"""Runs nodes of earlier releases, whose binaries `scripts/test` builds from the repository's history."""
 
 import contextlib
-import os
 import signal
 from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
+
+import pytest
 
 from support.cluster import Cluster, format_flags
 from support.ports import reserve_port_block
 from support.process import REPOSITORY_ROOT, run_command
 
-PREVIOUS_RELEASE = "0.3.0"
-PREVIOUS_BINARY = Path(
-    os.environ.get("ZONESTORE_PREVIOUS_BINARY", REPOSITORY_ROOT / f"build/zonestore-{PREVIOUS_RELEASE}")
-).resolve()
+CLUSTER_VERSION = 3  # Of the current release.
+
+
+@dataclass(frozen=True)
+class Release:
+    name: str
+    cluster_version: int
+
+    @property
+    def binary(self) -> Path:
+        return (REPOSITORY_ROOT / f"build/zonestore-{self.name}").resolve()
+
+    def make_skip_mark(self) -> pytest.MarkDecorator:
+        return pytest.mark.skipif(not self.binary.exists(), reason=f"{self.binary} has not been built")
+
+
+OLDEST_RELEASE = Release("0.3.0", cluster_version=1)  # Of those whose nodes can connect to the current ones.
+PREVIOUS_RELEASE = Release("0.4.0", cluster_version=2)
+RELEASE_PARAMETERS = [
+    pytest.param(release, id=release.name, marks=release.make_skip_mark())
+    for release in (OLDEST_RELEASE, PREVIOUS_RELEASE)
+]
 
 
 def run_cluster_command(binary: Path, cluster: Cluster, *arguments: object) -> str:
@@ -21,15 +41,13 @@ def run_cluster_command(binary: Path, cluster: Cluster, *arguments: object) -> s
 
 
 @contextlib.contextmanager
-def run_previous_cluster(directory: Path, **options: object) -> Iterator[Cluster]:
-    """Like run_cluster. The nodes run PREVIOUS_BINARY, and the methods of the result run the current binary."""
+def run_previous_cluster(release: Release, directory: Path, **options: object) -> Iterator[Cluster]:
+    """Like run_cluster. The nodes run the binary of `release`, and the methods of the result run the current one."""
     with reserve_port_block() as base_port, contextlib.ExitStack() as stack:
         cluster = Cluster(directory, base_port)
         stack.callback(cluster.delete_data)
         stack.callback(cluster.stop)
-        run_cluster_command(
-            PREVIOUS_BINARY, cluster, "cluster", "up", *format_flags(options | {"base_port": base_port})
-        )
+        run_cluster_command(release.binary, cluster, "cluster", "up", *format_flags(options | {"base_port": base_port}))
         yield cluster
 
 

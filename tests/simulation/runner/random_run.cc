@@ -74,7 +74,8 @@ RunConfig draw_run_config(uint64_t seed, RunFocus focus) {
                    .restores_coordinator = random.draw_boolean(0.04)};
   if (focus.fills_cluster) config.fill_fraction = random.draw_value({0.85, 1.0});
   config.cluster = draw_cluster_config(random, /*has_minimal_capacity=*/config.fill_fraction > 0);
-  if (focus.upgrades_cluster) config.cluster.cluster_version = kMinClusterVersion;
+  if (focus.upgrades_cluster)
+    config.cluster.cluster_version = kMaxClusterVersion - 1 - (seed / 8 % (kMaxClusterVersion - kMinClusterVersion));
   if (focus.codes_segments) enable_coding(random, config, focus.fills_cluster);
   config.workload = draw_workload_config(random, config.fault_duration);
   // With about one key per block, the directories would be larger than the index.

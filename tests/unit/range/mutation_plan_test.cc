@@ -176,7 +176,7 @@ TEST_F(MutationPlanTest, UploadIsDatedByItsStartButModifiedUntilItsCompletion) {
   EXPECT_EQ(commit_write(140'000, make_first_append(/*crc=*/1)).get_last_modified_s(), 140);
 }
 
-TEST_F(MutationPlanTest, OnlySmallAppendsAtClusterVersionTwoAreCounted) {
+TEST_F(MutationPlanTest, OnlySmallAppendsAtClusterVersionThreeAreCounted) {
   WriteRequest append = make_first_append(/*crc=*/1);
   const auto commit_append = [&](size_t length) {
     append.payload = Buffer::copy_from(std::string(length, 'a'));
@@ -185,7 +185,7 @@ TEST_F(MutationPlanTest, OnlySmallAppendsAtClusterVersionTwoAreCounted) {
     append.append_offset = appended.size;
     return appended.small_append_count;
   };
-  context.cluster_version = {};
+  context.cluster_version = {.number = 2};
   EXPECT_EQ(commit_append(1), 0);
   EXPECT_EQ(commit_append(1), 0);
   context.cluster_version = kNewClusterVersion;

@@ -33,7 +33,7 @@ class UpgradeTest : public RebuildTest {
     const SimulatedMedia& drive = target->drives.front();
     for (ZoneId zone_id = 0; zone_id < drive.get_state().zones.size(); ++zone_id) {
       const Result<pb::ZoneHeader> header = decode_zone_header(drive.read_durable_bytes(zone_id).view());
-      if (header && header->cluster_version() == 2) return true;
+      if (header && header->cluster_version() == kMaxClusterVersion) return true;
     }
     return false;
   }
@@ -64,7 +64,7 @@ TEST_F(UpgradeTest, FinalizationReachesEtcdTheDrivesAndEveryRange) {
 
   ASSERT_EQ(finalize_upgrade(), "");
   EXPECT_FALSE(pb::ClusterRecord().ParseFromString(read_value(kClusterKey)));  // As release 0.3.0 reads it.
-  EXPECT_THAT(read_root_versions(), Each(2));
+  EXPECT_THAT(read_root_versions(), Each(kMaxClusterVersion));
   EXPECT_GE(cluster.read_roots().at(0).cluster_version().finalization_time_ms(),
             read_record().cluster_version().finalization_time_ms());
   EXPECT_GT(read_record().cluster_version().finalization_time_ms(), 0);
@@ -78,7 +78,7 @@ TEST_F(UpgradeTest, FinalizationReachesEtcdTheDrivesAndEveryRange) {
 TEST_F(UpgradeTest, FeaturesWaitUntilARebuildWouldFindTheVersion) {
   for (Node* target : targets.subspan(2)) target->process.crash_process();
   EXPECT_THAT(finalize_upgrade(), HasSubstr("three failure domains"));
-  EXPECT_EQ(get_announced_version(read_record()).number, 2);
+  EXPECT_EQ(get_announced_version(read_record()).number, kMaxClusterVersion);
   EXPECT_EQ(read_enabled_version(), 1);
   EXPECT_THAT(read_root_versions(), Each(1));
 
@@ -86,7 +86,7 @@ TEST_F(UpgradeTest, FeaturesWaitUntilARebuildWouldFindTheVersion) {
   start_nodes(cluster.get_nodes(Role::kController));
   start_nodes(targets.subspan(2));
   simulator.run_for(5s);
-  EXPECT_THAT(read_root_versions(), Each(2));
+  EXPECT_THAT(read_root_versions(), Each(kMaxClusterVersion));
 }
 
 TEST_F(UpgradeTest, StoppedStandbyThatWasDowngradedPreventsIt) {
@@ -135,9 +135,9 @@ TEST_F(UpgradeTest, RebuildTakesTheHighestVersionOnTheDrives) {
   lose_coordinator();
   start_nodes(targets.first(2));
   expect_rebuild();
-  EXPECT_EQ(read_enabled_version(), 2);
+  EXPECT_EQ(read_enabled_version(), kMaxClusterVersion);
   EXPECT_GT(read_record().cluster_version().finalization_time_ms(), 0);
-  EXPECT_THAT(read_root_versions(), Each(2));
+  EXPECT_THAT(read_root_versions(), Each(kMaxClusterVersion));
   expect_complete_trip();
   simulator.run_for(2s);
   EXPECT_TRUE(std::ranges::all_of(targets, has_versioned_zone));
@@ -150,7 +150,7 @@ TEST_F(UpgradeTest, DrivesRepeatAFinalizationThatEtcdHasLost) {
   ASSERT_TRUE(cluster.get_coordinator_store().commit_transaction({.writes = {{kClusterKey, old_record}}}));
   start_nodes(cluster.get_nodes(Role::kController));
   simulator.run_for(5s);
-  EXPECT_EQ(read_enabled_version(), 2);
+  EXPECT_EQ(read_enabled_version(), kMaxClusterVersion);
 }
 
 TEST_F(UpgradeTest, RangeOfALaterVersionIsNotRecovered) {
