@@ -61,7 +61,7 @@ So the marks of missing keys have their own section of the index, like uploads. 
 
 That section may take 64 MiB per range, or down to a sixteenth of a zone if zones are short. Beyond it, one time for the whole range replaces all of them, and new keys wait for 30 minutes, as they did in
 0.3.0 after 30,000 deletions. At 37 bytes per mark the limit is 1,000 deletions per second and range, sustained for 30 minutes. Deletions of trips and expirations do not count.
-Without the limit, 50,000 per second would take 3.3 GB per gateway. With it, 2,304 ranges take at most 0.42 TiB of 29 PiB.
+Since 0.5.0, filters in memory [confine that to the deleted keys](bugs/overflowing-marks-delay-new-keys.md). Without the limit, 50,000 per second would take 3.3 GB per gateway. With it, 2,304 ranges take at most 0.42 TiB of 29 PiB.
 
 One gateway thread with one range, three memory targets, and DeleteObjects on four connections; one run each on four shared cores:
 

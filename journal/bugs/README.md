@@ -156,6 +156,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [One zone header of another drive made a whole drive foreign](one-zone-makes-a-drive-foreign.md)
 - [An open request changed objects after its credentials had become invalid](open-request-outlives-revocation.md)
 - [After one start on old copies, the original drives were stale for ever](original-drives-stay-stale.md)
+- [After many deletions, every new key counted as recently changed](overflowing-marks-delay-new-keys.md)
 - [DeleteObjects quoted oversized keys](oversized-delete-key.md)
 - [An overwrite aborted a download, and clients then joined two objects (partly open)](overwrite-aborts-download.md)
 - [A rebuild took a cluster's own drives for several clusters](own-drives-are-several-clusters.md)

@@ -65,10 +65,7 @@ struct ObjectIndex::Implementation {
     return value ? value->mark : "";
   }
 
-  // The result does not depend on when a merge discards the mark, which is one of find_mark_entry().
-  bool is_mark_current(std::string_view mark) const {
-    return !mark.empty() && decode_mark_time_ms(mark) > runs.get_mark_cutoff_ms();
-  }
+  bool is_recent(int64_t mark_ms) const { return is_within_mark_lifetime(mark_ms, runtime.get_min_unix_time_ms()); }
 
   // `value` is an object or a deletion.
   void replace_object(std::string_view key, const EntryValue& value) {
@@ -282,11 +279,10 @@ Result<KeyState> ObjectIndex::find_key(std::string_view key) {
     state->attributes = value->data;
     return state;
   }
-  state->range_mark_ms = implementation_->runs.get_range_mark_ms();
+  state->range_mark_ms = implementation_->runs.get_discarded_marks().find_latest_time_ms(key);
   const int64_t mark_ms = std::max(state->mark.changed_ms, decode_mark_time_ms(later_mark));
   if (mark_ms > horizon.get_time_ms()) state->history.mark_ms = mark_ms;
-  if (mark_ms > state->mark.changed_ms && implementation_->is_mark_current(later_mark))
-    state->mark = decode_mark(later_mark);
+  if (mark_ms > state->mark.changed_ms && implementation_->is_recent(mark_ms)) state->mark = decode_mark(later_mark);
   if (!value || value->type != ValueType::kDeletion) return state;
   if (value->flags == lsm::kHasModificationTime) {
     state->removed_modified_ms = value->time_ms + kRecentDeletionOffsetMs;
@@ -299,9 +295,9 @@ Result<KeyState> ObjectIndex::find_key(std::string_view key) {
 
 Result<bool> ObjectIndex::may_have_former_md5(std::string_view key, uint32_t hash) {
   Implementation& state = *implementation_;
-  if (is_within_mark_lifetime(state.runs.get_range_mark_ms(), state.runtime.get_min_unix_time_ms())) return true;
+  if (state.is_recent(state.runs.get_discarded_marks().find_latest_time_ms(key))) return true;
   state.missing = {};
-  return state.finish_lookup<bool>(state.is_mark_current(state.find_mark_entry(key, hash)));
+  return state.finish_lookup<bool>(state.is_recent(decode_mark_time_ms(state.find_mark_entry(key, hash))));
 }
 
 Result<int64_t> ObjectIndex::estimate_modified_ms(std::string_view key, uint64_t version) {
@@ -420,7 +416,8 @@ IndexStatistics ObjectIndex::get_statistics() const {
   const Implementation& state = *implementation_;
   const lsm::EntrySummary summary = state.runs.get_summary();
   IndexStatistics statistics{.object_count = summary.object_count + state.memtable->get_key_count(),
-                             .memory_bytes = summary.byte_count + state.memtable->get_memory_bytes(),
+                             .memory_bytes = summary.byte_count + state.memtable->get_memory_bytes() +
+                                             state.runs.get_discarded_marks().get_memory_bytes(),
                              .run_count = state.runs.get_runs().size()};
   for (const auto& memtable : state.frozen_memtables) {
     statistics.object_count += memtable->get_key_count();

@@ -143,7 +143,7 @@ class ObjectIndex {
   void record_discarded_mark(int64_t time_ms);
   // Follows the remove_object() or remove_recent_object() of such a deletion.
   void record_unmarked_deletion();
-  // If the entries of put_missing_key_mark() and put_former_md5() exceed `max_bytes`, replaces all of them by
+  // If the entries of put_missing_key_mark() and put_former_md5() exceed `max_bytes`, merges replace all of them by
   // KeyState::range_mark_ms.
   void limit_marks(uint64_t max_bytes);
   // Each is called at most once for a key and a sequence. An event that is removed before a checkpoint leaves no entry.

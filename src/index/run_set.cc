@@ -78,6 +78,7 @@ Task<Result<void>> RunSet::open_runs(std::vector<IndexSource> sources) {
     range_mark_ms_ = std::max(range_mark_ms_, states.back().range_mark_ms());
   }
   mark_horizon_.load_states(states);
+  discarded_marks_.add_all_keys(range_mark_ms_);
   ZS_CO_ASSIGN(runs_, co_await store_.open_runs(std::move(sources), interval_));
   notify_change();
   co_return {};
@@ -140,6 +141,8 @@ Task<Result<bool>> RunSet::rewrite_next_table(std::optional<uint64_t> live_count
 
 // The horizon may fall while the table is written, but only with an id that follows every change in `input`.
 Task<Result<TablePointer>> RunSet::write_merged_table(MergeInput input, IndexOptions options) {
+  discarded_marks_.remove_expired_filters(runtime_.get_min_unix_time_ms());
+  input.discarded_marks = &discarded_marks_;
   MergeOutput output = co_await build_table(runtime_, std::move(input), options);
   mark_horizon_.record_discarded_mark(output.latest_discarded_mark_ms);
   co_return co_await store_.write_table(std::move(output.table));

@@ -40,8 +40,8 @@ class RunSet {
   void add_deleted_bucket(uint64_t bucket_id);
   // See ObjectIndex::limit_marks(). `unstored` describes the mark sections of the memtables.
   void limit_marks(uint64_t max_bytes, EntrySummary unstored);
-  int64_t get_range_mark_ms() const { return range_mark_ms_; }
-  // The marks of missing keys up to this time have expired, or the range's mark has replaced them.
+  const DiscardedMarks& get_discarded_marks() const { return discarded_marks_; }
+  // The marks of missing keys up to this time have expired, or the next merge discards them.
   int64_t get_mark_cutoff_ms() const;
   MarkHorizon& get_mark_horizon() { return mark_horizon_; }
   bool is_bucket_deleted(uint64_t bucket_id) const { return deleted_bucket_ids_.contains(bucket_id); }
@@ -87,6 +87,7 @@ class RunSet {
   std::set<SegmentId> relocated_segments_;
   std::set<uint64_t> deleted_bucket_ids_;
   int64_t range_mark_ms_ = 0;
+  DiscardedMarks discarded_marks_;
   MarkHorizon mark_horizon_{runtime_};
   // For each table of each run, the timed deletions in blocks of a deleted bucket. Empty after a change.
   mutable std::vector<uint64_t> obsolete_deletion_counts_;

@@ -104,8 +104,10 @@ class TableBuilder {
     if (is_stored && entry.value.type == ValueType::kDeletion) {
       entry.value.mark = keep_only_mark_time(entry.value.mark);
     } else {
-      latest_discarded_mark_ms_ =
-          std::max(latest_discarded_mark_ms_, decode_mark_time_ms(std::exchange(entry.value.mark, {})));
+      const int64_t time_ms = decode_mark_time_ms(std::exchange(entry.value.mark, {}));
+      latest_discarded_mark_ms_ = std::max(latest_discarded_mark_ms_, time_ms);
+      if (entry.value.type == ValueType::kMark && is_within_mark_lifetime(time_ms, now_ms_))
+        input_.discarded_marks->add_key(entry.key.name, time_ms);
     }
     if (is_stored) add_entry(entry);
   }

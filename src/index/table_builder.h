@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "index/discarded_marks.h"
 #include "index/layer.h"
 #include "index/table.h"
 
@@ -16,6 +17,7 @@ struct MergeInput {
   bool includes_oldest_layer = false;  // If so, tombstones have nothing left to hide and are omitted.
   const std::set<uint64_t>* deleted_bucket_ids = nullptr;  // Their deletion times count as expired.
   int64_t mark_cutoff_ms = 0;                              // The mark section omits the marks up to this time.
+  DiscardedMarks* discarded_marks = nullptr;               // It receives those that have not expired.
 };
 
 struct MergeOutput {

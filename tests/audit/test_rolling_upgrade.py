@@ -127,7 +127,8 @@ def read_durable_keys(cluster):
     revisions = {
         base64.b64decode(entry["key"]).decode().removeprefix("/zonestore/"): entry["mod_revision"] for entry in entries
     }
-    return {key: value for key, value in revisions.items() if not key.startswith(("leader", "term", "controllers/"))}
+    transient_prefixes = ("leader", "term", "controllers/", "controller-software/")
+    return {key: value for key, value in revisions.items() if not key.startswith(transient_prefixes)}
 
 
 def upgrade_with_a_downgrade(cluster, release):

@@ -5,10 +5,29 @@ import time
 import uuid
 
 import pytest
+from support.cluster import run_cluster
 from support.proxy import run_proxy
 from support.raw_http import RawClient, read_response
-from support.s3 import KIB, MIB, append_object, list_keys, read_object
+from support.s3 import KIB, MIB, append_object, create_client, list_keys, read_object
 from support.signing_clock import use_signing_clock
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """Not the worker's: after other tests' deletions, a range's new owner may treat every key as recently changed."""
+    options = {"gateways": 2, "targets": 3, "drives": 1, "drive_size": "128MiB", "backend": "memory"}
+    with run_cluster(tmp_path_factory.mktemp("cluster"), **options) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def s3(shared_cluster):
+    return create_client(shared_cluster.endpoints[0], shared_cluster.credentials, retries={"mode": "standard"})
+
+
+@pytest.fixture(scope="module")
+def raw_client(shared_cluster):
+    return RawClient(shared_cluster.endpoints[0], shared_cluster.credentials)
 
 
 @pytest.fixture

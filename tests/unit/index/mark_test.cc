@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
 
+#include "index/discarded_marks.h"
 #include "index/object_index.h"
 #include "protocol/keys.h"
+#include "simulation/tests/known_issue.h"
 #include "support/manual_runtime.h"
 #include "support/memory_block_store.h"
 
@@ -116,12 +118,51 @@ TEST_F(IndexMarkTest, RangeMarkBoundsTheSpaceOfMarks) {
     delete_objects(number, number + 500);
     index->limit_marks(kMaxBytes);
     state = compact_index();
+    open_index({{.state = state}});  // Without the filters, which are not stored.
     ASSERT_LT(get_memory_bytes(), kMaxBytes * 3 / 2);
   }
   open_index({{.state = state}}, make_interval("", make_key(1)));
   const KeyState first = index->find_key(make_key(0)).value();
   EXPECT_EQ(first.mark, KeyMark());
   EXPECT_GT(first.range_mark_ms, change_time_ms - 200);
+}
+
+TEST_F(IndexMarkTest, DiscardedMarksAffectOnlyTheirKeys) {
+  constexpr uint32_t kDeletionCount = 50'000;
+  for (uint32_t number = 0; number < kDeletionCount; number += 500) {
+    change_time_ms += 10;
+    delete_objects(number, number + 500);
+    index->limit_marks(100'000);
+    compact_index();
+  }
+  uint32_t affected_count = 0;
+  for (uint32_t number = 0; number < kDeletionCount; ++number) {
+    const KeyState deleted = index->find_key(make_key(number)).value();
+    ASSERT_GE(std::max(deleted.mark.changed_ms, deleted.range_mark_ms),
+              change_time_ms - (int64_t{10} * ((kDeletionCount - 1 - number) / 500)));
+    affected_count += index->find_key(make_key(kDeletionCount + number)).value().range_mark_ms != 0 ? 1 : 0;
+  }
+  EXPECT_LT(affected_count, kDeletionCount / 200);
+}
+
+TEST_F(IndexMarkTest, NewOwnerKnowsWhichMarksWereDiscarded) {
+  delete_objects(0, 1000);
+  index->limit_marks(0);
+  open_index({{.state = compact_index()}});
+  EXPECT_GE(index->find_key(make_key(0)).value().range_mark_ms, change_time_ms);
+  const int64_t unused_key_mark_ms = index->find_key(make_key(1000)).value().range_mark_ms;
+  EXPECT_KNOWN_ISSUE("overflowing-marks-delay-new-keys.md", EXPECT_EQ(unused_key_mark_ms, 0), "unused_key_mark_ms");
+}
+
+TEST(DiscardedMarksTest, KeysBeyondTheLimitCountForEveryKey) {
+  constexpr size_t kMaxBytes = 65'536;
+  lsm::DiscardedMarks marks(kMaxBytes);
+  for (uint32_t number = 1; number <= 100'000; ++number) marks.add_key(make_key(number), number);
+  EXPECT_LE(marks.get_memory_bytes(), kMaxBytes);
+  for (uint32_t number = 1; number <= 100'000; ++number) ASSERT_GE(marks.find_latest_time_ms(make_key(number)), number);
+  marks.remove_expired_filters(100'000 + kMarkLifetimeMs);
+  EXPECT_EQ(marks.get_memory_bytes(), 0);
+  EXPECT_EQ(marks.find_latest_time_ms(make_key(0)), 100'000);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "index/encoding.h"
 #include "index/index.pb.h"
 #include "protocol/keys.h"
 #include "range/committed_state.h"
@@ -176,9 +177,10 @@ TEST_F(KeyGenerationTest, CheckpointOfAnEarlierReleaseReturnsNoGeneration) {
   runtime.step_unix_time(31min);
   write_checkpoint();
   pb::IndexState stored;
-  ASSERT_TRUE(stored.ParseFromString(sources.front().state));
+  ASSERT_TRUE(stored.ParseFromString(std::string(lsm::verify_trailer(sources.front().state).value())));
   stored.clear_mark_horizon();
   sources.front().state = stored.SerializeAsString();
+  lsm::append_trailer(sources.front().state);
   fail_over();
   EXPECT_NE(get_generation(first_key), unused);
 }

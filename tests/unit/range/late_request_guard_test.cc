@@ -315,6 +315,7 @@ TEST_F(LateRequestGuardTest, FormerEtagsSurviveAFailoverForTheMarkLifetime) {
   ASSERT_EQ(put_object("1"), kExecuted);
   EXPECT_EQ(put_object("2", name_etag()), kExecuted);
   state->get_index().limit_marks(0);
+  fail_over();
   EXPECT_EQ(delete_object(name_etag()), kWaits);
 }
 
