@@ -3,6 +3,7 @@
 Each file says who found the bug, how it showed, its cause, what was tried, and which test shows it. The
 [known issues](../../docs/known-issues.md) list those that are open. A remainder that no server can fix is a limit in the manual.
 
+- [A stale drive on a stopped target kept a readmitted drive from resetting its zones](absent-stale-drive-blocks-retention.md)
 - [Added drives were withheld after earlier losses](added-drives-are-withheld.md)
 - [Targets that were added to a degraded cluster counted as missing in a rebuild](added-targets-count-as-incomplete.md)
 - [The HTTP server accepted requests that RFC 9112 forbids](ambiguous-requests-accepted.md)
@@ -16,6 +17,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The backup ignored its profile's region](backup-ignores-profile-region.md)
 - [The backup verified the other store with ZoneStore's authority](backup-uses-wrong-authority.md)
 - [One bad drive file stopped its whole target](bad-drive-file-stops-target.md)
+- [After a power loss, one unreadable sector kept a range down](bad-sector-blocks-recovery.md)
 - [A new bucket lacked its location](bucket-lacks-its-location.md)
 - [Behind a busy proxy, a delayed PUT or DELETE undid a later write](busy-proxy-skips-close-wait.md)
 - [SIGHUP and check-config accepted a certificate without the node's own address](certificate-without-own-address.md)
@@ -98,6 +100,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [With HTTP/2, HAProxy ends a failed slow listing like a complete one](http2-hides-a-failed-listing.md)
 - [A hung drive in one of three failure domains stopped reads](hung-drive-stops-reads.md)
 - [A disk that hung during its open stopped the whole target](hung-open-stops-target.md)
+- [A hung drive blocked a failover](hung-source-blocks-recovery.md)
 - [64 idle connections made /health answer 503](idle-connections-block-health.md)
 - [Connections without credentials filled the S3 port](idle-connections-fill-s3-port.md)
 - [Elements and headers that restrict an operation were ignored](ignored-conditions.md)

@@ -15,12 +15,16 @@ constexpr Duration kBlockedRepairTimeout = 60s;
 
 bool is_stale(const pb::DriveReport& drive) { return drive.state() == pb::DRIVE_STATE_STALE; }
 
-// Returns 0 if no drive is selected. A drive becomes stale only when its target starts, and then retains its replicas
-// at most once, so no earlier scrub of this kind has this id.
-uint64_t compute_scrub_id(const ClusterState& state, const std::function<bool(const pb::DriveReport&)>& is_selected) {
+// Returns 0 if no drive is selected, on a target that is up and not among `ignored_boot_ids`. A drive becomes stale
+// only when its target starts, and then retains its replicas at most once, so an earlier scrub of this kind with this
+// id was for the same drives.
+uint64_t compute_scrub_id(const ClusterState& state, const std::function<bool(const pb::DriveReport&)>& is_selected,
+                          const std::set<uint64_t>& ignored_boot_ids = {}) {
   uint64_t scrub_id = 0;
   for (const auto& [node_id, node] : state.nodes) {
-    if (std::ranges::any_of(node.drives, is_selected)) scrub_id = (scrub_id + node.record.boot_id()) | 1;
+    if (std::ranges::any_of(node.drives, is_selected) && !ignored_boot_ids.contains(node.record.boot_id()) &&
+        get_target_state(state, node_id) == pb::TARGET_STATE_UP)
+      scrub_id = (scrub_id + node.record.boot_id()) | 1;
   }
   return scrub_id;
 }
@@ -56,7 +60,8 @@ void StaleDrivePolicy::record_summary(const ClusterSummary& summary) {
   }
   may_readmit_ = is_feature_enabled(state_.cluster_version, Feature::kDriveReadmission);
   const bool is_repaired = summary.is_fully_replicated();
-  scrub_id_ = !is_repaired && are_drives_needed(summary) ? compute_scrub_id(state_, is_stale) : 0;
+  // A drive that this scrub cannot readmit must not keep it running, because the retention's scrub waits for it.
+  scrub_id_ = !is_repaired && are_drives_needed(summary) ? compute_scrub_id(state_, is_stale, readmitted_boot_ids_) : 0;
   if (may_readmit_) scrub_id_ <<= 1;  // No scrub that reads records has an even id.
   if (!has_same_topology || (!is_repaired && scrub_id_ == 0)) delay_start_time_ = state_.uptime;
   action_ = is_repaired ? Action::kErase : Action::kKeep;

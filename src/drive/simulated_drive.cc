@@ -64,6 +64,9 @@ class SimulatedMedia::Drive final : public EmulatedDrive {
     ZS_CO_TRY(co_await delay_command(draw_latency()));
     ZS_CO_TRY(state_.table.check_read(zone_id, offset, length));
     if (media_.draw_event(faults_.read_failure_probability)) co_return make_injected_error("read");
+    if (faults_.unreadable_offsets.lower_bound({zone_id, offset}) !=
+        faults_.unreadable_offsets.lower_bound({zone_id, offset + length}))
+      co_return make_injected_error("read");
     const Zone& zone = state_.zones[zone_id];
     const auto write = find_write(zone.writes, offset);
     if (write != zone.writes.end() && write->offset <= offset && offset + length <= get_end(*write)) {

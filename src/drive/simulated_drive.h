@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <random>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,7 +23,8 @@ struct DriveFaults {
   double append_failure_probability = 0;  // A failed append consumes its space, and writes none, part or all of it.
   double read_failure_probability = 0;
   double flush_failure_probability = 0;
-  double finish_on_power_loss_probability = 0.1;  // Per active zone. It hides the write pointer.
+  std::set<std::pair<ZoneId, uint64_t>> unreadable_offsets;  // A read that includes one of these bytes fails.
+  double finish_on_power_loss_probability = 0.1;             // Per active zone. It hides the write pointer.
 };
 
 // The media of a simulated drive. It outlives the simulated process, and stores only what was written.

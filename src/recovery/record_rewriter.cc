@@ -11,9 +11,20 @@ namespace {
 constexpr Duration kCallTimeout = 1s;
 constexpr uint64_t kMaxCopyBytes = uint64_t{2} << 20;
 
+// See rewrite_records() for `source_index`.
+std::span<const pb::Replica> select_sources(const TargetMonitor& targets, std::span<const pb::Replica> sources,
+                                            std::optional<size_t> source_index) {
+  for (size_t offset = 0; source_index && offset < sources.size(); ++offset) {
+    const auto source = sources.subspan((*source_index + offset) % sources.size(), 1);
+    if (!targets.is_suspected(source.front())) return source;
+  }
+  return sources;
+}
+
 // Adds the leading records of `pending` to `request` while they fit in the segment's `free_bytes`.
 void fill_request(CopyRecordsRequest& request, const pb::Segment& segment, uint64_t& free_bytes,
-                  std::span<RecoveredRecord*> pending) {
+                  std::span<RecoveredRecord*> pending, const TargetMonitor& targets,
+                  std::optional<size_t> source_index) {
   request.first_record_number = segment.record_limit();
   uint64_t byte_count = 0;
   for (const RecoveredRecord* record : pending) {
@@ -24,18 +35,19 @@ void fill_request(CopyRecordsRequest& request, const pb::Segment& segment, uint6
     if (is_complete || footprint + segment.block_size() > free_bytes) return;
     free_bytes -= footprint;
     byte_count += footprint;
-    request.records.push_back({request.add_source(record->rewrite_sources), record->location.record_number});
+    const auto sources = select_sources(targets, record->rewrite_sources, source_index);
+    request.records.push_back({request.add_source(sources), record->location.record_number});
   }
 }
 
 // Copies records to `segment` while they fit, and removes them from the front of `pending`.
 Task<Result<void>> fill_segment(SegmentServices& services, uint64_t root_sequence, pb::Segment& segment,
                                 std::span<RecoveredRecord*>& pending, Duration copy_timeout,
-                                std::vector<uint32_t>& failed_targets) {
+                                std::optional<size_t> source_index, std::vector<uint32_t>& failed_targets) {
   uint64_t free_bytes = segment.capacity_bytes();
   while (true) {
     CopyRecordsRequest request;
-    fill_request(request, segment, free_bytes, pending);
+    fill_request(request, segment, free_bytes, pending, services.targets, source_index);
     if (request.records.empty()) co_return {};
     request.root_sequence = root_sequence;
     std::vector<Task<Result<WithPayload<SpaceResponse>>>> calls;
@@ -96,12 +108,13 @@ Task<> reset_zones_on_target(SegmentServices& services, const pb::RangeRoot& roo
 
 Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& allocator, pb::ZoneClass zone_class,
                                    std::span<RecoveredRecord*> records, Duration copy_timeout,
-                                   std::vector<uint32_t>& failed_targets, std::vector<AllocatedSegment>& segments) {
+                                   std::optional<size_t> source_index, std::vector<uint32_t>& failed_targets,
+                                   std::vector<AllocatedSegment>& segments) {
   while (!records.empty()) {
     const PlacementHint hint{.zone_class = zone_class, .avoided_targets = failed_targets};
     ZS_CO_ASSIGN(AllocatedSegment allocated, co_await allocator.allocate_segment(pb::SEGMENT_KIND_LOG, hint));
     Result<void> outcome = co_await fill_segment(services, allocator.get_root_sequence(), allocated.segment, records,
-                                                 copy_timeout, failed_targets);
+                                                 copy_timeout, source_index, failed_targets);
     allocator.seal_segment(allocated.segment);
     if (allocated.segment.record_limit() > 0) segments.push_back(std::move(allocated));
     ZS_CO_TRY(std::move(outcome));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -12,9 +13,11 @@ namespace zonestore {
 // its sources. Appends the segments to `segments`. They are sealed, and are garbage unless the caller lists them in the
 // root. After an error, all this holds for the records that were copied. Avoids `failed_targets`, and adds to them:
 // a target that cannot reach the sources still answers this gateway's probes.
+// With `source_index`, a record is read from that source alone, or from the next one that is not suspected.
 Task<Result<void>> rewrite_records(SegmentServices& services, SegmentAllocator& allocator, pb::ZoneClass zone_class,
                                    std::span<RecoveredRecord*> records, Duration copy_timeout,
-                                   std::vector<uint32_t>& failed_targets, std::vector<AllocatedSegment>& segments);
+                                   std::optional<size_t> source_index, std::vector<uint32_t>& failed_targets,
+                                   std::vector<AllocatedSegment>& segments);
 
 // Whether the checkpoint whose segment table is `table` may refer to a record of the segment.
 bool has_checkpointed_records(const SegmentMap& table, SegmentId segment_id);

@@ -195,9 +195,15 @@ Task<Result<void>> Recovery::rewrite_tail(Tail& tail, TaskScope& checkpoint_scop
       co_await on_blocked_(tail.records);
     const pb::ZoneClass zone_class = is_borrowing_ ? pb::ZONE_CLASS_CHECKPOINT : pb::ZONE_CLASS_OVERFLOW;
     const Result<void> outcome = co_await rewrite_records(services_, allocator_, zone_class, records, copy_timeout_,
-                                                          failed_targets_, tail.rewrite_segments);
+                                                          source_index_, failed_targets_, tail.rewrite_segments);
     // A packed run is written one append at a time, which takes long on slow drives.
     if (has_error(outcome, ErrorCode::kTimeout)) copy_timeout_ = std::min<Duration>(2 * copy_timeout_, 4s);
+    // A destination waits for a source whose drive hangs, so each source is tried alone before all are tried again.
+    if (!outcome && source_index_) {
+      if (++*source_index_ == kReplicaCount) source_index_.reset();
+    } else if (has_error(outcome, ErrorCode::kTimeout)) {
+      source_index_ = 0;
+    }
     if (outcome && is_last_step) co_return {};
     co_await checkpoint_scope.join_tasks();
     const std::vector<SegmentId> superseded_ids = take_superseded_segments(tail, /*includes_checkpointed=*/false);

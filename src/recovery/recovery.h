@@ -70,6 +70,7 @@ class Recovery {
   std::vector<uint32_t> unchecked_target_ids_;  // Those for which the restore check waits.
   std::vector<uint32_t> failed_targets_;        // The destinations of failed rewrites, latest first.
   Duration copy_timeout_ = 1s;
+  std::optional<size_t> source_index_;  // See rewrite_records().
   bool has_failed_rewrite_ = false;
   bool is_borrowing_ = false;  // A rewrite got no zone of ZONE_CLASS_OVERFLOW.
   std::string stall_reason_ = "waiting for targets";

@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "format/record_run.h"
@@ -110,6 +111,10 @@ class ReplicaZone {
   void mark_footer_damaged(std::string_view reason);
   void report_damage(std::string_view reason);
   ZoneReadFunction make_read_function(IoPriority priority);
+  // Its reads return zeroes for a few unreadable blocks, which thus count as corrupt ones.
+  ZoneReadFunction make_scan_function(IoPriority priority);
+  Task<Result<Buffer>> read_around_errors(uint64_t offset, size_t length, IoPriority priority,
+                                          std::shared_ptr<std::set<uint64_t>> unreadable_offsets);
   Task<Result<void>> rebuild_summary(IoPriority priority);
   Task<Result<std::shared_ptr<const ZoneSummary>>> load_summary(IoPriority priority);
   Task<Result<std::optional<OffsetPage>>> load_offset_page(uint32_t record_number, IoPriority priority);

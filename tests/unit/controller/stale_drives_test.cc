@@ -72,6 +72,25 @@ TEST_F(StaleDrivePolicyTest, OnlyANewMinimumOfUnderReplicatedSegmentsPostponesTh
   EXPECT_TRUE(is_readmitted_after({6, 5, 6, 5}));
 }
 
+// The parameter is whether the stale drive's target stops. Otherwise it cannot carry out the readmission.
+class BlockedReadmissionTest : public ControllerFixture, public testing::WithParamInterface<bool> {};
+
+TEST_P(BlockedReadmissionTest, DoesNotProlongTheRetentionOfAnotherDrive) {
+  start_cluster({});
+  workload_.under_replicated_segments = 5;
+  targets_["target-0"]->report.mutable_drives(0)->set_state(pb::DRIVE_STATE_STALE);
+  runtime_.run_for(2s);
+  if (GetParam()) kill_node("target-0");
+  workload_.gc.set_is_out_of_space(true);
+  runtime_.run_for(2s);
+  FakeTarget& target = *targets_["target-1"];
+  target.report.mutable_drives(0)->set_retains_old_replicas(true);
+  EXPECT_TRUE(
+      wait_until([&] { return target.get_membership().get_directives().resettable_drive_ids_size() == 1; }, 8s));
+}
+
+INSTANTIATE_TEST_SUITE_P(IsStopped, BlockedReadmissionTest, testing::Bool());
+
 // At cluster version 1, a needed drive is erased.
 using EarlyErasureTest = ControllerFixture;
 

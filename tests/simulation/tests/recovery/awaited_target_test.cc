@@ -84,6 +84,39 @@ TEST_F(AwaitedTargetTest, OneRestartedReplicaNeverSufficesBecauseTimeHasPassed) 
   expect_complete_trip();
 }
 
+class UnreadableBlockTest : public AwaitedTargetTest {
+ protected:
+  // In the zone of the trip's open log segment, after its header.
+  void add_unreadable_blocks(size_t target_index, uint64_t block_count) {
+    for (SimulatedMedia& drive : targets[target_index]->drives) {
+      const ZoneTable& table = drive.get_zone_table();
+      for (ZoneId zone_id = 0; zone_id < table.get_geometry().zone_count; ++zone_id) {
+        if (drive.read_durable_bytes(zone_id).size() < 10 * kChunkSize) continue;
+        durability.declare_zone_damaged(drive, zone_id);
+        for (uint64_t index = 0; index < block_count; ++index) {
+          drive.get_faults().unreadable_offsets.emplace(
+              zone_id, ((target_index + 2) * kChunkSize) + (index * table.get_geometry().block_size));
+        }
+      }
+    }
+  }
+};
+
+TEST_F(UnreadableBlockTest, OneBlockOnEachOfTwoReplicasIsNotAwaited) {
+  add_unreadable_blocks(/*target_index=*/0, /*block_count=*/1);
+  add_unreadable_blocks(/*target_index=*/1, /*block_count=*/1);
+  start_nodes_except({});
+  expect_complete_trip();
+  append_chunks(1);
+}
+
+TEST_F(UnreadableBlockTest, ReplicaWithManyIsNotAwaited) {
+  add_unreadable_blocks(/*target_index=*/0, /*block_count=*/100);
+  start_nodes_except({});
+  expect_complete_trip();
+  append_chunks(1);
+}
+
 TEST_F(AwaitedTargetTest, LateTargetIsAwaitedAfterARollbackAndAWipe) {
   roll_back_target(0);
   destroy_target(*targets[1]);
