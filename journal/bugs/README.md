@@ -27,6 +27,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The wait for a client's close starved conditional writers](close-wait-starves-writers.md)
 - [Append-only credentials recreated a trip that had only been closed](closed-upload-has-no-tombstone.md)
 - [Clocks that were ahead made valid credentials invalid](cluster-clock-invalidates-credentials.md)
+- [Commands failed with "no gateway is up" while a draining gateway served everything](commands-skip-draining-gateway.md)
 - [The controllers' compaction aborted their own load of the roots](compaction-aborts-root-load.md)
 - [A part from another object disabled the check of a self-copy](concatenation-loses-append.md)
 - [Concurrent removals of holds used up a full cluster's reserve](concurrent-removals-block-deletes.md)
@@ -78,6 +79,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Writes got 507 at a fill of 35% if objects had much metadata](fill-ignores-metadata.md)
 - [The first list of targets includes a spare target, which blocks a rebuild](first-list-includes-spare-target.md)
 - [Targets that stopped just after `init` counted as incomplete in a rebuild](first-targets-count-as-incomplete.md)
+- [The followers of one credential took all connections of a gateway](followers-take-all-connections.md)
 - [A rehearsal on a copy of etcd by `--force-new-cluster` reached the live nodes](forced-etcd-copy-reaches-live-nodes.md)
 - [After `--force-new-cluster`, etcd's members can differ, and the status named a remedy that failed](forced-etcd-members-diverge.md)
 - [A foreign or unopened drive excused the only current replica](foreign-drive-excuses-a-replica.md)

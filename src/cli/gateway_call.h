@@ -40,7 +40,9 @@ Task<Result<Response>> call_any_gateway(NodeEnvironment environment, RpcMethod<R
       co_return make_error(ErrorCode::kUnavailable, "fewer than three failure domains have a target that is up");
     std::vector<std::string> addresses;
     for (const pb::ClusterStatus::Node& node : status.nodes()) {
-      if (node.role() == "gateway" && node.state() == "up") addresses.push_back(node.address());
+      // A drained gateway still serves, and owns every range if the others are down.
+      if (node.role() == "gateway" && (node.state() == "up" || node.state().starts_with("drain")))
+        addresses.push_back(node.address());
     }
     if (!addresses.empty()) {
       ++call_count;

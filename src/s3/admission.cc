@@ -45,6 +45,10 @@ AdmissionTicket::~AdmissionTicket() {
   --controller_.active_request_count_;
   end_bulk_read();
   if (credential_hash_) --get_usage(controller_.request_counts_);
+  if (is_follower_) {
+    --controller_.follower_count_;
+    --get_usage(controller_.follower_counts_);
+  }
 }
 
 Result<void> AdmissionTicket::check_request_limit() const {
@@ -82,6 +86,21 @@ Result<void> AdmissionTicket::reserve_body(uint64_t body_size) {
   credential_bytes_ = &credential_bytes;
   reserved_bytes_ = required_bytes;
   restart_progress_interval();
+  return {};
+}
+
+Result<void> AdmissionTicket::admit_follower() {
+  const uint64_t max_count = controller_.limits_.max_follower_count;
+  uint64_t& credential_count = get_usage(controller_.follower_counts_);
+  if (credential_count >= kMaxUsagePerRemainingUnit * (max_count - controller_.follower_count_)) {
+    return make_error(ErrorCode::kOverloaded,
+                      "the gateway is overloaded: the credential has its share of the {} followers that "
+                      "max_connections allows",
+                      max_count);
+  }
+  is_follower_ = true;
+  ++controller_.follower_count_;
+  ++credential_count;
   return {};
 }
 

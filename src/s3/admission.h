@@ -16,6 +16,8 @@ namespace zonestore {
 struct AdmissionLimits {
   // Requests that wait for their client do not count.
   uint64_t max_active_requests = 4096;
+  // A follower keeps its connection for hours, so followers must leave connections to other requests.
+  uint64_t max_follower_count = UINT32_MAX;
   // Bodies up to `max_small_body_size` have their own budget, so large transfers cannot displace appends.
   uint64_t max_small_body_size = uint64_t{256} << 10;
   uint64_t small_body_budget_bytes = uint64_t{256} << 20;
@@ -78,6 +80,8 @@ class AdmissionTicket : public ListHook {
   uint64_t get_credential_hash() const { return credential_hash_.value_or(0); }
   // Replaces the ticket's reservation by one for a request or response body. Errors: kOverloaded.
   Result<void> reserve_body(uint64_t body_size);
+  // Counts the request as a follower until its end. Errors: kOverloaded.
+  Result<void> admit_follower();
   // Waits until few other DeleteObjects of the credential are executing. One refused key fails such a request, so an
   // excess must wait, or be refused, as whole requests. Errors: kOverloaded.
   Task<Result<Semaphore::Permit>> admit_batch();
@@ -118,6 +122,7 @@ class AdmissionTicket : public ListHook {
   uint64_t admitted_read_bytes_ = 0;
   bool is_bulk_read_ = false;
   bool is_mutation_ = false;
+  bool is_follower_ = false;
   TimePoint progress_time_;
   std::optional<uint64_t> credential_hash_;
   uint64_t* credential_bytes_ = nullptr;
@@ -149,6 +154,8 @@ class AdmissionController {
   BodyBudget small_bodies_;
   BodyBudget large_bodies_;
   CredentialUsage request_counts_{};
+  uint64_t follower_count_ = 0;
+  CredentialUsage follower_counts_{};
   std::array<std::unique_ptr<Semaphore>, std::tuple_size_v<CredentialUsage>> batch_limits_;
   ReadPacer read_pacer_{runtime_};
 };

@@ -74,6 +74,7 @@ def test_resumed_gateway_refuses_a_key_that_was_removed_during_its_pause(start_c
         cluster.signal_node("gateway-1", signal.SIGSTOP)
         try:
             cluster.run_command("key", "remove", key["access_key_id"])
+            time.sleep(2)  # The command does not wait for a gateway that is already down.
             connections = [stack.enter_context(client.start_request("GET", PATH, {})) for _ in range(8)]
         finally:
             cluster.signal_node("gateway-1", signal.SIGCONT)

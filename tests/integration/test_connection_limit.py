@@ -5,6 +5,7 @@ import time
 
 import pytest
 from support.operations import SMALL_SHAPE, connect_client
+from support.process import wait_until
 from support.raw_http import RawClient, read_response
 
 MAX_CONNECTIONS = 8
@@ -46,3 +47,22 @@ def test_full_gateway_is_ready(client):
         probe.sendall(b"GET /_zonestore/ready HTTP/1.1\r\nHost: a\r\n\r\n")
         assert read_response(probe).status == 200
         assert probe.recv(1) == b""
+
+
+def test_followers_leave_connections_to_other_requests(client):
+    assert client.send_request("PUT", "/trips/trip", {"x-amz-write-offset-bytes": "0"}, b"x").status == 200
+
+    def start_follower(stack):
+        connection = stack.enter_context(client.start_request("GET", "/trips/trip", {"x-zonestore-follow": "true"}))
+        is_accepted = connection.recv(4096).startswith(b"HTTP/1.1 200")
+        if not is_accepted:
+            connection.close()
+        return is_accepted
+
+    with contextlib.ExitStack() as stack:
+        for _ in range(MAX_CONNECTIONS * 3 // 4):
+            wait_until(lambda: start_follower(stack), "a follower is accepted")
+        assert not start_follower(stack)
+        wait_until(lambda: client.send_request("HEAD", "/trips").status == 200, "another request is served")
+    with contextlib.ExitStack() as stack:
+        wait_until(lambda: start_follower(stack), "the closed followers no longer count")

@@ -172,6 +172,15 @@ def test_key_of_only_the_gateways_files_is_listed_and_removed(cluster, tmp_path)
     wait_for_status_code(cluster, old_key, 403)
 
 
+def test_revocation_is_recorded_through_a_draining_gateway(cluster):
+    credentials = cluster.issue_credentials(BUCKET, "vehicle/", "list")
+    cluster.run_command("drain", "gateway-0")
+    cluster.signal_node("gateway-1", signal.SIGKILL)
+    wait_until(lambda: "gateway_down" in list_problem_codes(cluster), "the other gateway is down")
+    cluster.run_command("credential", "revoke", credentials["access_key_id"])
+    assert get_status_code(cluster, credentials) == 403
+
+
 def test_key_that_a_rebuild_has_disabled_can_be_removed(cluster):
     key_id = cluster.run_json_command("key", "add")["access_key_id"]
     cluster.stop()

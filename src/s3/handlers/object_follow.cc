@@ -89,6 +89,7 @@ Task<Result<void>> follow_object(S3Request& request) {
   if (request.http.is_http_1_0 || request.find_parameter("partNumber"))
     co_return make_error(S3Error::kInvalidRequest, "{} needs HTTP/1.1, and excludes partNumber", kFollowHeader);
   ZS_CO_ASSIGN(std::optional<uint64_t> start_offset, parse_start_offset(request));
+  ZS_CO_TRY(request.ticket.admit_follower());
   ZS_CO_ASSIGN(const std::unique_ptr<ObjectFollower> follower, co_await request.objects.follow_object(request.name));
   const pb::ObjectInfo& object = follower->get_object();
   const ClusterVersion cluster_version = request.objects.get_cluster_version();

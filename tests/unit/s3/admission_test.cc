@@ -109,5 +109,22 @@ TEST_F(AdmissionTest, HeldMutationsDoNotDisplaceReads) {
   }
 }
 
+TEST(FollowerLimitTest, OneCredentialLeavesFollowersToOthers) {
+  ManualRuntime runtime;
+  AdmissionController controller(runtime, {.max_follower_count = 160});
+  std::list<AdmissionTicket> tickets;
+  const auto count_admitted = [&](std::string_view access_key_id) {
+    for (int count = 0;; ++count) {
+      AdmissionTicket& ticket = tickets.emplace_back(controller);
+      if (!ticket.set_credential(access_key_id) || !ticket.admit_follower()) return count;
+    }
+  };
+  EXPECT_EQ(count_admitted("first"), 150);
+  EXPECT_EQ(count_admitted("second"), 10);
+  EXPECT_EQ(count_admitted("third"), 0);
+  tickets.clear();
+  EXPECT_EQ(count_admitted("third"), 150);
+}
+
 }  // namespace
 }  // namespace zonestore
