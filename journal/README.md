@@ -69,6 +69,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [cache-misses.md](cache-misses.md) | What reads, small batches and cache misses cost; huge pages and prefetching |
 | | [s3-front-end.md](s3-front-end.md) | Slow clients, credentials, conformance, form uploads and pipelined PUTs |
 | | [recoverable-deletes.md](recoverable-deletes.md) | Keeping deleted trips within 1% of the capacity, and what that costs GC |
+| | [copy-records.md](copy-records.md) | A copy records its size in its source, so that a move loses no append |
 | | [legal-hold.md](legal-hold.md) | Holds that survive tagging, and trips that stay closed |
 | | [gateway-cost.md](gateway-cost.md) | What the front end, reads and GC cost a gateway, and each attempt to lower it |
 | | [batched-data-path.md](batched-data-path.md) | The rebuilt RPC layer, the cost by part, and scheduling trials |

@@ -128,9 +128,12 @@ With the same build, two gateways and three memory targets, one run each, includ
 A vehicle appended continuously during `s5cmd mv`, `s5cmd rm`, `rclone deletefile`, `rclone copyto`, `aws s3 rm` and `aws s3 cp` onto its key. Each time the restore equalled the acknowledged bytes; the copy of `s5cmd mv` lacked five appends.
 `aws s3 mv` was refused, and `rclone moveto` failed because the size had changed.
 
+## Since 0.5.0
+
+Moves no longer depend on the budget: see [copy records](copy-records.md). A [table](bugs/stale-kept-trip-figures.md) has replaced the scans.
+
 ## What remains
 
 - The budget counts three times a trip's size. Appends of a few hundred bytes take several times that on the drives.
 - Below 80% full, fast deletions exceed the budget by what they delete in about a quarter of a second, and by at most 1% per range.
 - A deletion that an owner dates in the future is evicted last, and expires late.
-- After a copy onto its own key, an open trip counts as an upload until its next append, and is not kept by default.

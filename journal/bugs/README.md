@@ -19,6 +19,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [One bad drive file stopped its whole target](bad-drive-file-stops-target.md)
 - [After a power loss, one unreadable sector kept a range down](bad-sector-blocks-recovery.md)
 - [A new bucket lacked its location](bucket-lacks-its-location.md)
+- [A recursive `aws s3 mv` evicted the closing append that it had kept](bulk-move-evicts-closing-append.md)
 - [Behind a busy proxy, a delayed PUT or DELETE undid a later write](busy-proxy-skips-close-wait.md)
 - [SIGHUP and check-config accepted a certificate without the node's own address](certificate-without-own-address.md)
 - [The simulator began new faults before a damaged replica was repaired](checker-counts-a-hedged-duplicate.md)
@@ -60,6 +61,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [While a deposed owner reached only the targets, the other gateways ran out of zones](deposed-owner-exhausts-zones.md)
 - [The remedy of `writes_discarded` was refused](discarded-writes-remedy-refused.md)
 - [The AWS CLI 2.36 could not download a growing trip](download-exceeds-its-checksum.md)
+- [A move by download can lose appends (open)](download-move-loses-appends.md)
 - [A drain of a half-empty cluster made every write fail](drain-exceeds-capacity.md)
 - [The documented drain stopped a cluster of three drives](drain-stops-writes.md)
 - [An unfinished move blocks later moves of a grown object](earlier-move-blocks-later-ones.md)
@@ -135,6 +137,8 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A repaired loss of a zone header later aborted downloads](lost-header-aborts-downloads.md)
 - [With thousands of buckets, reading the catalog saturated etcd](many-buckets-stop-catalog-reads.md)
 - [The MD5 ETag of a deleted trip matched its successor](md5-etag-matches-recreated-trip.md)
+- [`s5cmd mv` and `rclone moveto` lost the appends of a trip that was not kept](move-of-large-trip-loses-appends.md)
+- [A download of a live object was aborted if its chunks moved during a long wait](moved-chunks-abort-a-delayed-download.md)
 - [A target that a rebuild had named could not be declared lost by that name](missing-target-has-no-name.md)
 - [A new cluster's mistyped failure domain could not be corrected](mistyped-domain-is-permanent.md)
 - [A mistyped target name counts as a missing target in a rebuild](mistyped-name-blocks-rebuild.md)
@@ -162,6 +166,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [An open request changed objects after its credentials had become invalid](open-request-outlives-revocation.md)
 - [After one start on old copies, the original drives were stale for ever](original-drives-stay-stale.md)
 - [After many deletions, every new key counted as recently changed](overflowing-marks-delay-new-keys.md)
+- [A restart of targets evicted kept trips that were within their budget](outage-evicts-kept-trips.md)
 - [DeleteObjects quoted oversized keys](oversized-delete-key.md)
 - [An overwrite aborted a download, and clients then joined two objects (partly open)](overwrite-aborts-download.md)
 - [A rebuild took a cluster's own drives for several clusters](own-drives-are-several-clusters.md)
@@ -210,6 +215,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A DeleteBucket that got 409 stopped the bucket's expiration](refused-delete-bucket-stops-expiration.md)
 - [A refused DeleteBucket stopped requests in a later outage](refused-deletion-leaves-ranges-closed.md)
 - [A refused rebuild listed a spare target, and every later rebuild was refused](refused-rebuild-lists-spare-target.md)
+- [Refused requests evicted every kept trip](refused-write-evicts-kept-trips.md)
 - [A rebuild that is rehearsed from a snapshot halts the live cluster, and can delete its objects](rehearsal-halts-live-cluster.md)
 - [A rehearsal from a snapshot reached live nodes of version 0.2.0](rehearsal-reaches-older-nodes.md)
 - [SIGHUP and check-config accepted an expired or wrongly signed certificate](reload-accepts-invalid-certificate.md)
@@ -257,6 +263,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [`s5cmd cat` truncates its output and exits with 0 (a limit)](s5cmd-cat-truncates.md)
 - [`s5cmd sync --delete` empties its destination if the listing fails (a limit)](s5cmd-sync-empties-mirror.md)
 - [Many parts of open uploads made a range fail over every 5 s](scans-of-many-parts.md)
+- [An open trip that was copied onto itself was neither kept nor closed](self-copied-trip-is-not-open.md)
 - [A multipart self-copy discarded tags that preceded its first part](self-copy-discards-early-tags.md)
 - [A multipart self-copy truncated a concurrent PUT](self-copy-truncates-put.md)
 - [A copy onto its own key undid other mutations](self-copy-undoes-mutations.md)
@@ -279,6 +286,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A stale drive with the last intact copy was erased](stale-drive-erased-with-last-copy.md)
 - [After two drives returned with old contents, 507 outlasted the shortage](stale-drives-cause-507.md)
 - [Two stale drives stayed unused for a minute while writes got 507](stale-drives-idle-during-507.md)
+- [Outdated figures of kept trips evicted others, and delayed evictions](stale-kept-trip-figures.md)
 - [A restored trip that grew kept a wrong MD5](stale-md5-in-metadata.md)
 - [rclone's age filters deleted or skipped a trip that had just grown](stale-mtime-in-metadata.md)
 - [An earlier outage delayed the resignation of a partitioned controller](stale-resignation-count.md)

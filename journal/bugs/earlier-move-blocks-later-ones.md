@@ -15,6 +15,6 @@ The DELETE of the second must fail, or the append is lost. Keeping the latest si
 A later copy within the store proves no more than a download, because the first move's copy may overwrite it.
 
 **Fix in 0.4.0.** The DELETE of the second history need not fail if it destroys nothing. It now succeeds and [keeps the trip](../recoverable-deletes.md).
-The recorded size is checked only if the trip cannot be kept: without space for it, a day after its close, or until an upgrade is finalized.
+0.4.0 still refused it if the trip could not be kept. Since 0.5.0 it is [always kept](../copy-records.md), once an upgrade from 0.3.0 is finalized.
 
 **Test.** `test_s3_changed_objects.py::test_dry_run_does_not_block_a_later_move`.

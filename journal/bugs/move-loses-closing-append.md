@@ -49,5 +49,5 @@ that was acknowledged after space had returned.
 
 ## Since 0.4.0
 
-The move's DELETE succeeds if it can [keep the trip](../recoverable-deletes.md), and the tests above restore it. Otherwise the recorded size still refuses it.
-`test_move_of_a_grown_trip_needs_space_to_keep_it` and `test_moves_are_refused_as_before_until_the_upgrade_is_finalized` cover that.
+The move's DELETE succeeds if it can [keep the trip](../recoverable-deletes.md), and the tests above restore it. Since 0.5.0 it [always can](../copy-records.md).
+`test_move_keeps_a_grown_trip_beyond_the_budget` and `test_moves_are_refused_as_before_until_the_upgrade_is_finalized` cover that.

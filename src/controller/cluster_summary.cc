@@ -18,6 +18,7 @@ void add_target(ClusterSummary& summary, const NodeEntry& node) {
   for (const pb::DriveReport& drive : node.drives) {
     if (node.is_drive_writable(drive) || drive.state() == pb::DRIVE_STATE_STALE)
       summary.writable_or_stale_domains.insert(node.failure_domain);
+    summary.has_waiting_drive |= drive.state() == pb::DRIVE_STATE_WAITING;
     if (!node.is_drive_writable(drive) || is_undersized) continue;
     const uint64_t capacity_bytes = drive.total_zone_count() * summary.min_zone_capacity;
     summary.capacity_bytes += capacity_bytes;
@@ -95,6 +96,7 @@ ClusterSummary summarize_cluster(const ClusterState& state) {
     const pb::TargetState target_state = get_target_state(state, node_id);
     summary.has_unknown_target |= target_state == pb::TARGET_STATE_UNKNOWN;
     summary.has_down_target |= target_state == pb::TARGET_STATE_DOWN;
+    summary.has_lost_target |= target_state == pb::TARGET_STATE_LOST;
     if (target_state != pb::TARGET_STATE_UP) continue;
     add_target(summary, node);
     domain_times_ms[node.failure_domain].push_back(state.members.at({.node_id = node_id}).unix_time_ms);
@@ -181,9 +183,11 @@ pb::ClusterSpace make_cluster_space(const ClusterState& state, const ClusterSumm
   for (const auto& [id, member] : state.members) {
     if (member.liveness == Liveness::kUp) add_gc_summary(*space.mutable_gc(), member.gc);
   }
-  // A new controller knows only a part of the capacity at first.
-  if (!summary.has_unknown_target && summary.capacity_bytes > 0 &&
-      summary.kept_trip_bytes > compute_kept_trip_budget(space)) {
+  // After a long outage, the targets that have not yet returned are lost. The capacity is final once none is needed.
+  space.set_is_capacity_provisional(summary.capacity_bytes == 0 || summary.has_unknown_target ||
+                                    summary.has_down_target || summary.has_waiting_drive ||
+                                    (summary.has_lost_target && (summary.missing_bytes > 0 || !summary.is_complete)));
+  if (!space.is_capacity_provisional() && summary.kept_trip_bytes > compute_kept_trip_budget(space)) {
     std::vector<KeptCohort> cohorts;
     for (const auto& [range_id, range] : state.ranges) append_kept_cohorts(range.report.kept_cohorts(), cohorts);
     space.set_eviction_time_ms(compute_eviction_time_ms(std::move(cohorts), compute_kept_trip_budget(space)));

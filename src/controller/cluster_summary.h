@@ -39,6 +39,8 @@ struct ClusterSummary {
   std::set<std::string> writable_or_stale_domains;          // Stale drives count too.
   bool has_unknown_target = false;
   bool has_down_target = false;  // Within its restart grace period, so its replicas may yet be lost.
+  bool has_lost_target = false;
+  bool has_waiting_drive = false;
   // The median of the failure domains' median wall clock readings, which no single host can falsify. 0 unless targets
   // in three domains are up.
   int64_t reference_time_ms = 0;

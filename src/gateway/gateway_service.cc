@@ -98,12 +98,16 @@ Task<Result<void>> GatewayService::set_legal_hold(ObjectName name, bool is_held,
   return send_mutation(std::move(name), std::move(request));
 }
 
-Task<Result<void>> GatewayService::record_moved_size(ObjectName name, pb::WriteConditions conditions,
-                                                     bool may_use_reserve) {
+Task<Result<void>> GatewayService::record_moved_size(ObjectName name, pb::CopiedExtent extent, bool may_use_reserve) {
   pb::RangeRequest request;
   request.set_record_moved_size(true);
   request.set_may_use_reserve(may_use_reserve);
-  *request.mutable_attribute_conditions() = std::move(conditions);
+  if (is_feature_enabled(get_cluster_version(), Feature::kCopyRecords)) {
+    *request.mutable_copied_extent() = std::move(extent);
+  } else {
+    request.mutable_attribute_conditions()->set_if_version(extent.version());
+    request.mutable_attribute_conditions()->set_if_size(extent.source_size());
+  }
   return send_mutation(std::move(name), std::move(request));
 }
 

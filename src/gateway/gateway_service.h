@@ -50,7 +50,7 @@ class GatewayService final : public ObjectService {
   Task<Result<void>> delete_object(ObjectName name, pb::WriteConditions conditions) override;
   Task<Result<void>> set_tags(ObjectName name, pb::ObjectAttributes tags, pb::WriteConditions conditions) override;
   Task<Result<void>> set_legal_hold(ObjectName name, bool is_held, pb::WriteConditions conditions) override;
-  Task<Result<void>> record_moved_size(ObjectName name, pb::WriteConditions conditions, bool may_use_reserve) override;
+  Task<Result<void>> record_moved_size(ObjectName name, pb::CopiedExtent extent, bool may_use_reserve) override;
   Task<Result<ListPage>> list_objects(ListQuery query) override {
     return list_entries(std::move(query), /*lists_uploads=*/false);
   }

@@ -156,9 +156,9 @@ class ObjectService {
   virtual Task<Result<void>> set_tags(ObjectName name, pb::ObjectAttributes tags, pb::WriteConditions conditions) = 0;
   // While an object is held, deleting or replacing it fails with kPermissionDenied.
   virtual Task<Result<void>> set_legal_hold(ObjectName name, bool is_held, pb::WriteConditions conditions) = 0;
-  // After this, a deletion with `if_not_open_trip` fails if the object has grown.
-  virtual Task<Result<void>> record_moved_size(ObjectName name, pb::WriteConditions conditions,
-                                               bool may_use_reserve) = 0;
+  // After this, a deletion keeps the object if it has bytes beyond `extent`. See policy/copy_records.h.
+  // Errors: kNoSuchKey; before Feature::kCopyRecords, kPreconditionFailed if the object has changed.
+  virtual Task<Result<void>> record_moved_size(ObjectName name, pb::CopiedExtent extent, bool may_use_reserve) = 0;
   virtual Task<Result<ListPage>> list_objects(ListQuery query) = 0;
 
   // The caller sets the `attributes` and `checksum` of `upload`. Returns the upload's id.

@@ -4,6 +4,7 @@
 #include "base/metrics.h"
 #include "base/probe.h"
 #include "protocol/keys.h"
+#include "protocol/object_attributes.h"
 #include "range/object_queries.h"
 #include "range/range_operation.h"
 #include "range/writable_time.h"
@@ -97,7 +98,7 @@ Task<Result<void>> IdleTripCloser::close_idle_trips(uint64_t bucket_id) {
     const auto visit_object = [&](std::string_view key, const pb::ObjectInfo& object) {
       if (++object_count > kObjectsPerStep) {
         next_key = key;
-      } else if (object.is_appended() && !object.is_final()) {
+      } else if (is_open_trip(object)) {
         scope.spawn([&, trip_key = std::string(key), object]() -> Task<> {
           if (object.modified_ms() > *cutoff_ms || !co_await close_trip(trip_key, object))
             min_modified_ms = std::min(min_modified_ms, object.modified_ms());

@@ -16,24 +16,32 @@ constexpr double kMinChurnFill = 0.8;
 
 }  // namespace
 
-bool KeptTripBudget::admit_deleted_trip(uint64_t size) {
-  // A larger trip would evict all others, and then itself.
-  if (size > get_budget_bytes() / kReplicaCount) return false;
-  deleted_bytes_ = get_deleted_bytes() + (kReplicaCount * size);
-  deletion_time_ = runtime_.get_time();
-  if (do_writes_need_space()) return false;
-  ++admitted_count_;
-  return true;
+// A larger trip would evict all others, and then itself.
+bool KeptTripBudget::can_keep_trip(uint64_t size) {
+  return size <= get_budget_bytes() / kReplicaCount && !do_writes_need_space();
 }
 
-uint64_t KeptTripBudget::get_budget_bytes() const {
+void KeptTripBudget::count_deleted_trip(uint64_t size) {
+  if (size > get_budget_bytes() / kReplicaCount) return;
+  deleted_bytes_ = get_deleted_bytes() + (kReplicaCount * size);
+  deletion_time_ = runtime_.get_time();
+}
+
+void KeptTripBudget::update_budget() {
   const pb::ClusterSpace& cluster = space_.get_cluster_space();
-  return cluster.capacity_bytes() == 0 ? UINT64_MAX : compute_kept_trip_budget(cluster);
+  const uint64_t byte_count = compute_kept_trip_budget(cluster);
+  if (cluster.capacity_bytes() > 0 && !cluster.is_capacity_provisional()) {
+    budget_bytes_ = byte_count;
+  } else if (budget_bytes_) {
+    budget_bytes_ = std::max(*budget_bytes_, byte_count);
+  }
 }
 
 bool KeptTripBudget::do_writes_need_space() {
-  const pb::GcSummary& gc = space_.get_cluster_space().gc();
-  if (space_.get_live_fraction() > kMinChurnFill && gc.deleted_trip_bytes() / kMinChurnBudgetCount > get_budget_bytes())
+  const pb::ClusterSpace& cluster = space_.get_cluster_space();
+  const pb::GcSummary& gc = cluster.gc();
+  if (space_.get_live_fraction() > kMinChurnFill &&
+      gc.deleted_trip_bytes() / kMinChurnBudgetCount > budget_bytes_.value_or(compute_kept_trip_budget(cluster)))
     return true;
   // With too few failure domains there is no headroom either, but no eviction would help.
   const Headroom& headroom = space_.get_headroom();

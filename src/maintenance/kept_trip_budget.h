@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "maintenance/space_monitor.h"
 #include "range/keep_policy.h"
 
@@ -10,20 +12,23 @@ class KeptTripBudget final : public TripAdmission {
  public:
   KeptTripBudget(Runtime& runtime, SpaceMonitor& space) : runtime_(runtime), space_(space) {}
 
-  bool admit_deleted_trip(uint64_t size) override;
+  bool can_keep_trip(uint64_t size) override;
+  void count_deleted_trip(uint64_t size) override;
+  // Follows each SpaceMonitor::set_cluster_space().
+  void update_budget();
 
-  // For the whole cluster, replicas included. It is unlimited while the capacity is unknown.
-  uint64_t get_budget_bytes() const;
+  // For the whole cluster, replicas included. It does not shrink while the capacity is provisional, and is unlimited
+  // until this thread has seen an exact one.
+  uint64_t get_budget_bytes() const { return budget_bytes_.value_or(UINT64_MAX); }
   // If so, no trip is kept.
   bool do_writes_need_space();
   // This thread's part of GcSummary.deleted_trip_bytes.
   uint64_t get_deleted_bytes() const;
-  uint64_t get_admitted_count() const { return admitted_count_; }
 
  private:
   Runtime& runtime_;
   SpaceMonitor& space_;
-  uint64_t admitted_count_ = 0;
+  std::optional<uint64_t> budget_bytes_;
   uint64_t deleted_bytes_ = 0;  // As of `deletion_time_`.
   TimePoint deletion_time_ = runtime_.get_time();
 };

@@ -4,7 +4,6 @@
 
 #include "maintenance/kept_trip_budget.h"
 #include "maintenance/maintenance_context.h"
-#include "policy/kept_objects.h"
 
 namespace zonestore {
 
@@ -16,22 +15,17 @@ class KeptTripEvictor {
 
   // Never ends.
   Task<> run();
-  // As of the last scan.
-  const pb::KeptCohorts& get_cohorts() const { return cohorts_; }
 
  private:
-  // Trips that were deleted at or before the result must be evicted.
-  int64_t get_eviction_time_ms() const;
-  // Evicts the trips that are due, and counts the others. Returns the number of steps.
-  Task<Result<int64_t>> scan_trips();
-  Task<> evict_trips(std::vector<pb::RangeRequest> requests);
-  void record_trips(const std::vector<KeptCohort>& trips);
+  // Completes the range's KeptTripTable from its index.
+  Task<Result<void>> load_trips();
+  // Returns the requests that evict the oldest of the trips that are due.
+  std::vector<pb::RangeRequest> plan_evictions() const;
+  // Returns whether all have succeeded.
+  Task<bool> evict_trips(std::vector<pb::RangeRequest> requests);
 
   const MaintenanceContext& context_;
   KeptTripBudget& budget_;
-  pb::KeptCohorts cohorts_;
-  int64_t oldest_deleted_ms_ = INT64_MAX;
-  int64_t local_eviction_time_ms_ = 0;  // By the limits that this range exceeds on its own.
 };
 
 }  // namespace zonestore

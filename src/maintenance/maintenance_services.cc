@@ -45,6 +45,7 @@ void MaintenanceServices::fill_report(pb::NodeReport& report) const {
 
 void MaintenanceServices::apply_directives(const pb::Directives& directives) {
   if (directives.has_space()) space_.set_cluster_space(directives.space());
+  kept_trips_.update_budget();
   // A new cluster soon has a range on every thread.
   const pb::ClusterSpace& cluster = space_.get_cluster_space();
   segments_.placement.set_range_count(std::max(cluster.range_count(), cluster.gateway_thread_count()));

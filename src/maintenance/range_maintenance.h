@@ -26,10 +26,11 @@ class RangeMaintenance {
   RangeMaintenance& operator=(const RangeMaintenance&) = delete;
   ~RangeMaintenance();
 
-  // Sets the fields about segments and kept trips, as of their last scans, and those about events.
+  // Sets the fields about segments, as of their last scan, and those about kept trips and events.
   void fill_report(pb::RangeReport& report) const {
     report.MergeFrom(monitor_.get_last_scan().report);
-    if (evictor_.get_cohorts().bytes_size() > 0) *report.mutable_kept_cohorts() = evictor_.get_cohorts();
+    if (const KeptTripTable& trips = context_.range.get_kept_trips(); trips.get_trip_count() > 0)
+      *report.mutable_kept_cohorts() = trips.get_cohorts();
     deliverer_.fill_report(report);
   }
 

@@ -36,6 +36,7 @@ enum class Feature : uint8_t {
   kBufferedPieces,
   kRetainedReplicas,
   kChangeGenerations,
+  kCopyRecords,
 };
 
 constexpr uint32_t get_required_version(Feature feature) {
@@ -58,6 +59,7 @@ constexpr uint32_t get_required_version(Feature feature) {
       return 2;
     case Feature::kPeerRevocations:
     case Feature::kEncryptedWebhookSecrets:
+    case Feature::kCopyRecords:
     case Feature::kSmallAppendCounts:
     case Feature::kBufferedPieces:
     case Feature::kRetainedReplicas:

@@ -2,12 +2,28 @@
 
 #include <algorithm>
 
+#include "protocol/wire_format.h"
+
 namespace zonestore {
 
 Result<pb::ObjectAttributes> decode_object_attributes(const pb::ObjectInfo& object) {
   pb::ObjectAttributes attributes;
   if (object.attributes().empty() || attributes.ParseFromString(object.attributes())) return attributes;
   return make_error(ErrorCode::kCorruption, "the attributes of object version={} are malformed", object.version());
+}
+
+bool has_appends(const ObjectFields& object, std::string_view serialized_attributes) {
+  if (object.is_appended || !object.replaces_trip) return object.is_appended;
+  bool is_trip_copy = false;
+  visit_wire_fields(serialized_attributes, [&](const WireField& field) {
+    if (field.number == pb::ObjectAttributes::kIsTripCopyFieldNumber) is_trip_copy = field.varint != 0;
+    return true;
+  });
+  return is_trip_copy;
+}
+
+bool is_open_trip(const ObjectFields& object, std::string_view serialized_attributes) {
+  return !object.is_final && has_appends(object, serialized_attributes);
 }
 
 bool has_legal_hold(const pb::ObjectAttributes& attributes) {

@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "protocol/object.pb.h"
+#include "protocol/object_fields.h"
 
 namespace zonestore {
 
@@ -12,6 +12,12 @@ namespace zonestore {
 inline constexpr std::string_view kHoldTagName = "zonestore-hold";
 
 Result<pb::ObjectAttributes> decode_object_attributes(const pb::ObjectInfo& object);
+
+// Whether the object contains appended bytes. A self-copy retains them, but clears `is_appended` for its new ETag.
+bool has_appends(const ObjectFields& object, std::string_view serialized_attributes);
+// Whether the object is a trip that its writer has not closed.
+bool is_open_trip(const ObjectFields& object, std::string_view serialized_attributes);
+inline bool is_open_trip(const pb::ObjectInfo& object) { return is_open_trip(object, object.attributes()); }
 
 // An object under a legal hold can be appended to, but not deleted, overwritten or expired.
 bool has_legal_hold(const pb::ObjectAttributes& attributes);

@@ -38,8 +38,12 @@ void CommittedState::apply_mark(const LogRecord& record, const pb::LogRecord& me
 }
 
 void CommittedState::apply_object_effects(std::string_view key, const pb::LogRecord& record) {
-  if (record.has_put_upload()) index_.put_upload(key, record.put_upload());
+  if (record.has_put_upload()) {
+    index_.put_upload(key, record.put_upload());
+    kept_trips_.add_entry(key, record.put_upload());
+  }
   if (record.has_remove_upload()) index_.remove_upload(key, to_stream_id(record.remove_upload()));
+  if (record.remove_upload().stream() == kKeptStream) kept_trips_.remove_version(key, record.remove_upload().version());
 
   const pb::StreamLinks& links = record.links();
   uint64_t offset = links.first_offset();
@@ -51,7 +55,9 @@ void CommittedState::apply_object_effects(std::string_view key, const pb::LogRec
 
   for (const pb::StreamId& id : record.drop_streams()) {
     index_.drop_stream(key, to_stream_id(id));
-    if (id.stream() == 0) read_leases_.end_version(id.version());
+    if (id.stream() != 0) continue;
+    read_leases_.end_version(id.version());
+    kept_trips_.remove_version(key, id.version());
   }
   if (record.has_put_object()) index_.put_object(key, record.put_object());
   if (record.has_set_attributes()) index_.set_attributes(key, record.set_attributes());
@@ -77,7 +83,10 @@ bool CommittedState::is_bucket_closed(uint64_t bucket_id, uint64_t generation) c
 void CommittedState::close_bucket(const pb::ClosedBucket& bucket) {
   uint64_t& generation = closed_generations_[bucket.bucket_id()];
   generation = std::max(generation, bucket.generation());
-  if (bucket.generation() == 0) quota_bucket_ids_.erase(bucket.bucket_id());  // The bucket was removed.
+  if (bucket.generation() == 0) {  // The bucket was removed.
+    quota_bucket_ids_.erase(bucket.bucket_id());
+    kept_trips_.remove_bucket(bucket.bucket_id());
+  }
   if (bucket.is_deleted()) index_.add_deleted_bucket(bucket.bucket_id());
 }
 

@@ -8,6 +8,7 @@
 #include "index/object_index.h"
 #include "protocol/keys.h"
 #include "range/event_backlog.h"
+#include "range/kept_trip_table.h"
 #include "range/quota_guard.h"
 #include "range/read_leases.h"
 #include "range/segment_table.h"
@@ -52,6 +53,7 @@ class CommittedState {
   ReadLeases& get_read_leases() { return read_leases_; }
 
   EventBacklog& get_event_backlog() { return events_; }
+  KeptTripTable& get_kept_trips() { return kept_trips_; }
   // Not a result of records, but in checkpoints.
   WritableTime& get_writable_time() { return writable_time_; }
 
@@ -95,6 +97,7 @@ class CommittedState {
   std::map<uint64_t, pb::BucketPolicy> bucket_policies_;
   bool has_notification_rules_ = false;
   EventBacklog events_{index_};
+  KeptTripTable kept_trips_;
   WritableTime writable_time_;
   std::set<uint64_t> quota_bucket_ids_;
   QuotaGuard* quota_guard_ = nullptr;

@@ -11,7 +11,9 @@ class TripAdmission {
   virtual ~TripAdmission() = default;
 
   // Returns whether there is space to keep a recent trip of `size` that is being deleted or replaced.
-  virtual bool admit_deleted_trip(uint64_t size) = 0;
+  virtual bool can_keep_trip(uint64_t size) = 0;
+  // Reports that the deletion or replacement of such a trip, whether it is kept or not, has entered the log.
+  virtual void count_deleted_trip(uint64_t size) = 0;
 };
 
 // Which deleted or replaced versions of a key are kept, and for how long. The default keeps none.

@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "policy/copy_records.h"
 #include "policy/kept_objects.h"
 #include "policy/zone_floors.h"
 #include "protocol/keys.h"
 #include "protocol/list_entries.h"
+#include "protocol/object_attributes.h"
 #include "range/object_queries.h"
 #include "range/write_rules.h"
 
@@ -19,53 +21,92 @@ bool names_etag_or_size(const pb::WriteConditions& conditions) {
   return names_etag || conditions.has_if_size() || conditions.has_if_unchanged();
 }
 
-bool names_etag_or_size(const RangeCall& call) {
-  if (call.write == nullptr) {
-    return names_etag_or_size(call.request->delete_object()) ||
-           names_etag_or_size(call.request->complete_multipart().conditions());
-  }
+pb::WriteConditions get_conditions(const RangeCall& call) {
+  if (call.write == nullptr)
+    return call.request->has_delete_object() ? call.request->delete_object()
+                                             : call.request->complete_multipart().conditions();
   pb::WriteConditions conditions;
-  return conditions.ParseFromString(call.write->conditions) && names_etag_or_size(conditions);
+  return conditions.ParseFromString(call.write->conditions) ? conditions : pb::WriteConditions();
 }
 
-bool is_recent_trip(const ObjectFields& object, Duration day_length, int64_t now_ms) {
-  return object.is_final ? now_ms - object.modified_ms < day_length / 1ms : object.is_appended;
+bool has_incomplete_copy(const KeyState& state) {
+  return state.object && CopyRecord(state.attributes).lacks_appends(*state.object, state.attributes);
 }
 
-std::optional<pb::KeepReason> choose_keep_reason(const KeepPolicy& policy, const RangeCall& call,
-                                                 const ObjectFields& object, int64_t now_ms) {
-  if (get_object_key(call.get_key()).empty()) return std::nullopt;  // It is the copy of the bucket's definition.
+bool is_recent_trip(const KeyState& state, Duration day_length, int64_t now_ms) {
+  if (!state.object) return false;
+  return state.object->is_final ? now_ms - state.object->modified_ms < day_length / 1ms
+                                : is_open_trip(*state.object, state.attributes);
+}
+
+// Whether the removed object may have appends that exist nowhere else, although the client believes them to be copied.
+bool may_lose_appends(const KeepPolicy& policy, const Removal& removal) {
+  const KeyState& state = removal.state;
+  if (!state.object || removal.is_self_copy) return false;
+  const bool is_copy_incomplete = has_incomplete_copy(state);
+  const bool has_recent_appends =
+      has_appends(*state.object, state.attributes) && is_recent_trip(state, policy.day_length, removal.now_ms);
+  if (!is_copy_incomplete && !has_recent_appends) return false;
+  const pb::WriteConditions conditions = get_conditions(removal.call);
+  return (is_copy_incomplete || conditions.may_be_copy()) && !names_etag_or_size(conditions);
+}
+
+std::optional<pb::KeepReason> choose_keep_reason(const KeepPolicy& policy, const Removal& removal) {
+  const RangeCall& call = removal.call;
   if (policy.bucket_duration_ms > 0) return pb::KEEP_REASON_BUCKET_SETTING;
   if (call.request != nullptr && call.request->has_restore_kept()) return pb::KEEP_REASON_RESTORE;
-  if (!is_recent_trip(object, policy.day_length, now_ms) || names_etag_or_size(call)) return std::nullopt;
-  if (policy.trip_admission != nullptr && policy.trip_admission->admit_deleted_trip(object.size))
-    return pb::KEEP_REASON_RECENT_TRIP;
-  ZS_PROBE("kept.no_space");
-  return std::nullopt;
+  if (!is_recent_trip(removal.state, policy.day_length, removal.now_ms) || names_etag_or_size(get_conditions(call)))
+    return std::nullopt;
+  return pb::KEEP_REASON_RECENT_TRIP;
 }
 
 }  // namespace
 
-std::optional<pb::UploadInfo> make_kept_entry(const KeepPolicy& policy, const RangeCall& call, const KeyState& state,
-                                              uint64_t lsn, int64_t now_ms) {
+std::optional<pb::UploadInfo> make_kept_entry(const KeepPolicy& policy, const Removal& removal,
+                                              uint64_t& recent_trip_size) {
+  const KeyState& state = removal.state;
+  // An empty key holds the copy of the bucket's definition.
+  if (!state.object || get_object_key(removal.call.get_key()).empty()) return std::nullopt;
+  const bool is_only_copy = may_lose_appends(policy, removal);
   const std::optional<pb::KeepReason> reason =
-      state.object ? choose_keep_reason(policy, call, *state.object, now_ms) : std::nullopt;
-  if (!state.object || !reason) return std::nullopt;
+      is_only_copy ? pb::KEEP_REASON_INCOMPLETE_COPY : choose_keep_reason(policy, removal);
+  if (!reason) return std::nullopt;
+  if (reason == pb::KEEP_REASON_RECENT_TRIP) {
+    recent_trip_size = state.object->size;
+    if (policy.trip_admission == nullptr || !policy.trip_admission->can_keep_trip(recent_trip_size)) {
+      ZS_PROBE("kept.no_space");
+      return std::nullopt;
+    }
+  }
   ZS_PROBE("kept.object_kept");
   pb::UploadInfo entry;
   *entry.mutable_id() = make_stream_id(state.object->version, kKeptStream);
   entry.set_kind(pb::UPLOAD_KIND_KEPT);
-  entry.set_created_ms(now_ms);
-  entry.set_commit_lsn(lsn);
+  entry.set_created_ms(removal.now_ms);
+  entry.set_commit_lsn(removal.lsn);
   entry.set_keep_reason(*reason);
-  entry.set_expires_ms(now_ms + (policy.bucket_duration_ms > 0 ? policy.bucket_duration_ms : policy.day_length / 1ms));
+  const bool needs_whole_day = is_only_copy || policy.bucket_duration_ms == 0;
+  entry.set_expires_ms(removal.now_ms +
+                       std::max(policy.bucket_duration_ms, needs_whole_day ? policy.day_length / 1ms : 0));
   state.object->fill_message(state.attributes, *entry.mutable_kept_object());
   return entry;
 }
 
-uint64_t estimate_kept_entry_bytes(ObjectIndex& index, const std::string& key) {
+Result<void> check_copies_are_complete(const pb::WriteConditions& conditions, const KeyState& state) {
+  if (!state.object || !has_incomplete_copy(state) || names_etag_or_size(conditions)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the object has grown to size={} since it was copied; copy it again, and delete it with If-Match",
+                    state.object->size);
+}
+
+uint64_t estimate_kept_entry_bytes(ObjectIndex& index, const pb::RangeRequest& deletion,
+                                   bool does_bucket_keep_objects) {
   constexpr uint64_t kFixedFieldBytes = 96;
+  if (!does_bucket_keep_objects && names_etag_or_size(deletion.delete_object())) return 0;
+  const std::string& key = deletion.key();
   const Result<KeyState> state = index.find_key(key);
+  // Ordinary deletions must not need admission while the index is loading.
+  if (!does_bucket_keep_objects && !(state && has_incomplete_copy(*state))) return 0;
   if (!state) return key.size() + kFixedFieldBytes;
   const uint64_t byte_count = key.size() + kFixedFieldBytes + state->attributes.size();
   return state->object && !is_within_margin(byte_count, state->object->size) ? byte_count : 0;

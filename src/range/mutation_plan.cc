@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/probe.h"
+#include "policy/copy_records.h"
 #include "policy/deleted_trips.h"
 #include "policy/small_appends.h"
 #include "protocol/keys.h"
@@ -56,8 +57,8 @@ class MutationPlanner {
     if (request.has_complete_multipart()) return plan_complete_multipart(request.complete_multipart(), response);
     if (request.has_delete_object()) return plan_delete(request.delete_object());
     if (request.has_restore_kept()) return plan_restore(request.restore_kept());
-    if (request.has_set_tags() || request.has_set_legal_hold() || request.has_record_moved_size())
-      return plan_attribute_change(request);
+    if (request.has_set_tags() || request.has_set_legal_hold()) return plan_attribute_change(request);
+    if (request.has_record_moved_size()) return plan_copy_record(request);
     if (request.has_correct_date()) return plan_date_correction(request.correct_date());
     if (request.has_record_bucket()) return plan_record_bucket(request.record_bucket());
     return make_error(ErrorCode::kNotImplemented, "unknown range operation={}",
@@ -233,17 +234,19 @@ class MutationPlanner {
 
   // Returns the serialized attributes that protect a new version from late appends and moves in progress.
   // `signed_s` is 0 unless an append creates the version. A self-copy continues its trip.
-  std::string make_guard_attributes(bool is_self_copy, uint32_t signed_s) const {
-    if (!is_self_copy && !has_held_trip_) return {};
+  std::string make_guard_attributes(uint32_t signed_s) const {
+    const bool has_copy_records = is_feature_enabled(cluster_version_, Feature::kCopyRecords);
+    // `state_` lacks the attributes if this PUT follows an uncommitted one, which has retained the record.
+    const CopyRecord copies(current_ && plan_.key_state ? plan_.key_state->attributes : std::string_view());
+    if (!is_self_copy_ && !has_held_trip_ && copies.empty()) return {};
     pb::ObjectAttributes guards;
-    if (is_self_copy) {
-      const pb::ObjectAttributes source = decode_attributes(state_);
-      guards.set_min_signed_s(source.min_signed_s());
-      if (source.has_moved_size()) guards.set_moved_size(source.moved_size());
-    } else {
-      guards.set_min_signed_s(signed_s != 0 ? signed_s : get_min_signing_time(widened_stamp_));
+    if (is_self_copy_) {
+      guards.set_min_signed_s(decode_attributes(state_).min_signed_s());
+      guards.set_is_trip_copy(has_copy_records && current_ && has_appends(*current_, state_.attributes));
+      return guards.SerializeAsString() + copies.serialize_fields();
     }
-    return guards.SerializeAsString();
+    if (has_held_trip_) guards.set_min_signed_s(signed_s != 0 ? signed_s : get_min_signing_time(widened_stamp_));
+    return guards.SerializeAsString() + (has_copy_records ? copies.make_successor().serialize_fields() : "");
   }
 
   bool may_belong_to_earlier_trip(const WriteRequest& write) const {
@@ -259,7 +262,8 @@ class MutationPlanner {
   void remove_current_version() {
     std::optional<pb::UploadInfo> entry;
     if (uncommitted_version_ == 0 && is_feature_enabled(context_.cluster_version, Feature::kKeptObjects))
-      entry = make_kept_entry(context_.keep_policy, call_, state_, lsn_, now_ms_);
+      entry =
+          make_kept_entry(context_.keep_policy, {call_, state_, lsn_, now_ms_, is_self_copy_}, plan_.recent_trip_size);
     pb::LogRecord& last_message = get_last_message();
     if (!entry) {
       *last_message.add_drop_streams() = make_stream_id(current_->version);
@@ -355,9 +359,10 @@ class MutationPlanner {
         part.set_source_fingerprint(compute_state_fingerprint(*current_, state_.attributes));
       return {};
     }
+    is_self_copy_ = write.is_self_copy;
     object.is_appended = write.is_append;
     object.is_final = write.is_final || (write.is_self_copy && is_current_final());
-    put_object(object, write.attributes, make_guard_attributes(write.is_self_copy, write.signed_s),
+    put_object(object, write.attributes, make_guard_attributes(write.signed_s),
                {.time_ms = write.is_append ? INT64_MAX : now_ms_ - write.transfer_ms});
     if (write.continues_body()) *get_last_message().mutable_remove_upload() = make_stream_id(id.version, id.stream);
     return {};
@@ -448,16 +453,15 @@ class MutationPlanner {
       if (get_last_message().drop_streams_size() == kMaxStreamsPerRecord) add_record();
       *get_last_message().add_drop_streams() = upload.id();
     }
+    is_self_copy_ = std::ranges::any_of(listed_parts, &pb::UploadInfo::is_self_copy);
     object.version = operation.multipart_id();
     object.size = size;
     object.md5 = Md5Digest(operation.md5());
     object.part_count = operation.parts_size();
     object.checksum = operation.checksum();
-    *response.mutable_object() =
-        put_object(object, uploads.front().attributes() + operation.extra_attributes().SerializeAsString(),
-                   make_guard_attributes(std::ranges::any_of(listed_parts, &pb::UploadInfo::is_self_copy),
-                                         /*signed_s=*/0),
-                   {uploads.front().created_ms(), uploads.front().previous_modified_ms()});
+    *response.mutable_object() = put_object(
+        object, uploads.front().attributes() + operation.extra_attributes().SerializeAsString(),
+        make_guard_attributes(/*signed_s=*/0), {uploads.front().created_ms(), uploads.front().previous_modified_ms()});
     *get_last_message().mutable_remove_upload() = uploads.front().id();
     return {};
   }
@@ -482,7 +486,7 @@ class MutationPlanner {
       record.set_removed_modified_ms(current_->modified_ms);
     record.set_removed_append_stamp(raise_signing_time(append_stamp_, get_min_signing_time(widened_stamp_)));
     remove_current_version();
-    return record.has_put_upload() ? Result<void>() : check_moved_size(conditions, state_);
+    return record.has_put_upload() ? Result<void>() : check_copies_are_complete(conditions, state_);
   }
 
   // The object gets its version back, because that is part of the index key and the content tag of each chunk.
@@ -492,7 +496,7 @@ class MutationPlanner {
     ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(entry.kept_object()));
     attributes.set_restored_version(make_version());
     ObjectFields object = entry.kept_object();
-    put_object(object, attributes.SerializeAsString(), make_guard_attributes(/*is_self_copy=*/false, /*signed_s=*/0));
+    put_object(object, attributes.SerializeAsString(), make_guard_attributes(/*signed_s=*/0));
     *get_last_message().mutable_remove_upload() = entry.id();
     return {};
   }
@@ -503,8 +507,7 @@ class MutationPlanner {
     ZS_ASSIGN(pb::ObjectAttributes attributes, decode_object_attributes(current_->to_message(state_.attributes)));
     set_legal_hold(attributes, request.has_set_legal_hold() ? request.set_legal_hold() : has_legal_hold(attributes));
     if (request.has_set_tags()) *attributes.mutable_tags() = request.set_tags().tags();
-    if (request.has_record_moved_size() && !attributes.has_moved_size()) attributes.set_moved_size(current_->size);
-    if (!request.has_record_moved_size()) advance_generation(attributes);
+    advance_generation(attributes);
     get_last_message().set_set_attributes(attributes.SerializeAsString());
     return {};
   }
@@ -512,6 +515,19 @@ class MutationPlanner {
   // Also if the tags or the hold keep their value, because a late request must not undo that confirmation either.
   void advance_generation(pb::ObjectAttributes& attributes) const {
     if (is_feature_enabled(cluster_version_, Feature::kChangeGenerations)) attributes.set_change_lsn(lsn_);
+  }
+
+  Result<void> plan_copy_record(const pb::RangeRequest& request) {
+    if (request.has_copied_extent() && !is_feature_enabled(cluster_version_, Feature::kCopyRecords))
+      return make_error(ErrorCode::kNotOwner, "the range has not yet learned of the upgrade's finalization");
+    if (!current_) return make_error(ErrorCode::kNoSuchKey, "the key does not exist");
+    ZS_TRY(check_conditions(request.attribute_conditions(), state_));
+    CopyRecord copies(state_.attributes);
+    const pb::CopiedExtent extent =
+        request.has_copied_extent() ? request.copied_extent() : make_whole_extent(*current_);
+    if (copies.add_extent(extent, current_->version))
+      get_last_message().set_set_attributes(remove_copy_record(state_.attributes) + copies.serialize_fields());
+    return {};
   }
 
   Result<void> plan_date_correction(uint64_t version) {
@@ -552,6 +568,7 @@ class MutationPlanner {
   const std::optional<ObjectFields>& current_ = state_.object;
   // The key has a trip or an object that replaced one, or had either in the last 8 days. No PUT changes it.
   bool has_held_trip_ = false;
+  bool is_self_copy_ = false;
   uint64_t append_stamp_ = 0;   // No PUT changes it either.
   uint64_t widened_stamp_ = 0;  // The stamp before this request, after widen_append_stamp().
 };

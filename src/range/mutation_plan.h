@@ -14,6 +14,7 @@ namespace zonestore {
 struct MutationPlan {
   boost::container::small_vector<LogWrite, 1> writes;
   bool matches_deleted_trip = false;  // The request may be a delayed copy of one of its appends.
+  uint64_t recent_trip_size = 0;      // If not 0, for TripAdmission::count_deleted_trip().
   std::optional<KeyState> key_state;  // The committed one, if the request depends on it. It is set after an error too.
 };
 

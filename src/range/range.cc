@@ -26,7 +26,9 @@ Task<> release_state(Runtime& runtime, std::shared_ptr<void> owner, CommittedSta
   auto tables = state.get_index().retain_tables();
   auto segments = state.get_segment_table().take_segments();
   auto event_queues = std::move(state.get_event_backlog().get_queues());
+  auto kept_positions = state.get_kept_trips().take_positions();
   owner.reset();
+  co_await destroy_in_steps(runtime, std::move(kept_positions), kSegmentsPerStep);
   co_await EventBacklog::destroy_queues(runtime, std::move(event_queues));
   co_await destroy_in_steps(runtime, std::move(tables), /*elements_per_step=*/1);
   co_await destroy_in_steps(runtime, std::move(segments), kSegmentsPerStep);
@@ -345,6 +347,7 @@ bool Range::was_bucket_closed(uint64_t bucket_id) const { return parts_->state.i
 bool Range::is_epoch_recorded() const { return parts_->rebuild_guard.is_epoch_recorded(); }
 void Range::request_checkpoint() { parts_->checkpointer.request_checkpoint(); }
 
+KeptTripTable& Range::get_kept_trips() { return parts_->state.get_kept_trips(); }
 EventBacklog& Range::get_event_backlog() { return parts_->state.get_event_backlog(); }
 WritableTime& Range::get_writable_time() { return parts_->state.get_writable_time(); }
 

@@ -13,6 +13,7 @@
 #include "protocol/range.pb.h"
 #include "protocol/target.pb.h"
 #include "range/age_classifier.h"
+#include "range/kept_trip_table.h"
 #include "range/range_config.h"
 #include "range/write_admission.h"
 
@@ -71,10 +72,11 @@ class Range : public std::enable_shared_from_this<Range> {
   bool is_primary(const pb::Segment& segment) const;
   // Whether a DeleteBucket has closed any generation of the bucket here.
   bool was_bucket_closed(uint64_t bucket_id) const;
-  // See CommittedState for these four.
+  // See CommittedState for these five.
   const pb::BucketPolicy& get_bucket_policy(uint64_t bucket_id) const;
   const std::map<uint64_t, pb::BucketPolicy>& get_bucket_policies() const;
   EventBacklog& get_event_backlog();
+  KeptTripTable& get_kept_trips();
   WritableTime& get_writable_time();
   // False if a write has been refused since `start_time`, or if one would be delayed for that long.
   bool has_accepted_writes(TimePoint start_time) const;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "policy/copy_records.h"
 #include "policy/etag.h"
 #include "protocol/checksum.h"
 #include "protocol/object_attributes.h"
@@ -24,8 +25,9 @@ bool is_unchanged(const pb::ObjectInfo& expected, const ObjectFields& object, st
 }  // namespace
 
 uint64_t compute_state_fingerprint(const ObjectFields& object, std::string_view attributes) {
+  const std::string bytes = remove_copy_record(attributes);
   const std::array<uint64_t, 5> fields = {object.version, object.size, static_cast<uint64_t>(object.modified_ms),
-                                          object.is_final ? 1U : 0U, XXH3_64bits(attributes.data(), attributes.size())};
+                                          object.is_final ? 1U : 0U, XXH3_64bits(bytes.data(), bytes.size())};
   return XXH3_64bits(fields.data(), sizeof(fields));
 }
 
@@ -64,21 +66,11 @@ Result<void> check_conditions(const pb::WriteConditions& conditions, const KeySt
     return fail("unchanged");
   if (conditions.has_if_version() && conditions.if_version() != current->version) return fail("version");
   if (conditions.if_held() && !has_legal_hold(state.attributes)) return fail("legal hold");
-  return conditions.if_not_open_trip() ? check_movable(*current) : Result<void>();
+  return conditions.if_not_open_trip() ? check_movable(*current, state.attributes) : Result<void>();
 }
 
-Result<void> check_moved_size(const pb::WriteConditions& conditions, const KeyState& state) {
-  const std::optional<ObjectFields>& current = state.object;
-  if (!current || !conditions.if_not_open_trip()) return {};
-  ZS_ASSIGN(const pb::ObjectAttributes attributes, decode_object_attributes(current->to_message(state.attributes)));
-  if (!attributes.has_moved_size() || attributes.moved_size() == current->size) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "the object has grown to size={} since a move read {} bytes; copy it, and then delete it",
-                    current->size, attributes.moved_size());
-}
-
-Result<void> check_movable(const ObjectFields& object) {
-  if (!object.is_appended || object.is_final) return {};
+Result<void> check_movable(const ObjectFields& object, std::string_view attributes) {
+  if (!is_open_trip(object, attributes)) return {};
   // The AWS CLI takes a failed precondition for an existing destination, and reports no error.
   return make_error(
       ErrorCode::kInvalidArgument,

@@ -13,7 +13,8 @@ namespace zonestore {
 // The Error::detail of a kPreconditionFailed that `if_none_match` has caused.
 inline constexpr uint64_t kIfNoneMatchDetail = 1;
 
-// Identifies the version, size, modification time, closed state and attributes of an object. The value is stored.
+// Identifies the version, size, modification time, closed state and attributes of an object, without its CopyRecord.
+// The value is stored.
 uint64_t compute_state_fingerprint(const ObjectFields& object, std::string_view attributes);
 // Identifies the tags in serialized `attributes`. The value is stored, and is not 0.
 uint64_t compute_tag_fingerprint(std::string_view attributes);
@@ -21,12 +22,8 @@ uint64_t compute_tag_fingerprint(std::string_view attributes);
 // Errors: kPreconditionFailed; kNoSuchKey if `if_match` is set and there is no object; those of check_movable().
 Result<void> check_conditions(const pb::WriteConditions& conditions, const KeyState& state);
 
-// For a deletion that does not keep the object.
-// Errors: kInvalidArgument if the deletion is part of a move, and the object has grown since the move read it.
-Result<void> check_moved_size(const pb::WriteConditions& conditions, const KeyState& state);
-
 // Errors: kInvalidArgument if `object` is an open trip, which may grow between a move's copy and its deletion.
-Result<void> check_movable(const ObjectFields& object);
+Result<void> check_movable(const ObjectFields& object, std::string_view attributes);
 
 // Errors: kInvalidArgument if a move has copied `parts` without the end of their source.
 Result<void> check_moved_parts(std::span<const pb::UploadInfo* const> parts);

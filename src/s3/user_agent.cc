@@ -18,6 +18,8 @@ bool is_part_of_move(const S3Request& request) {
   return has_user_agent(request, "md/command#s3.mv") || has_user_agent(request, " command/s3.mv");  // An older CLI.
 }
 
+bool may_append_by_overwrite(const S3Request& request) { return has_user_agent(request, "aiobotocore/"); }
+
 bool ignores_failed_precondition(const S3Request& request) {
   return (request.http.method == "PUT" || request.http.method == "POST") && !request.find_header("if-none-match") &&
          is_from_aws_s3_command(request);

@@ -9,6 +9,10 @@ namespace zonestore {
 // `aws s3 mv` reads an object, and then deletes it without a condition.
 bool is_part_of_move(const S3Request& request);
 
+// The append mode of s3fs downloads an object, and uploads it with the new bytes and without a condition. Every client
+// that is built on aiobotocore has the same User-Agent.
+bool may_append_by_overwrite(const S3Request& request);
+
 // The `aws s3` commands take a write's 412 for the result of --no-overwrite, and report success.
 bool ignores_failed_precondition(const S3Request& request);
 

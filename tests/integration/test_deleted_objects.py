@@ -144,16 +144,15 @@ def test_kept_object_expires(shared_cluster, s3, bucket):
 
 
 @pytest.mark.parametrize("grows_during_move", [False, True])
-def test_move_of_a_grown_trip_needs_space_to_keep_it(shared_cluster, raw_client, bucket, grows_during_move):
+def test_move_keeps_a_grown_trip_beyond_the_budget(shared_cluster, raw_client, bucket, grows_during_move):
     path = f"/{bucket}/trip"
     size = shared_cluster.get_status()["capacity_bytes"] // 299
     raw_client.send_request("PUT", path, body=bytes(size))
     requests = [("GET", path, MOVE_HEADERS), ("PUT", path, {OFFSET: str(size), FINAL: "true"}, b"a")]
     for request in requests if grows_during_move else reversed(requests):
         assert raw_client.send_request(*request).status == 200
-    assert raw_client.send_request("DELETE", path, MOVE_HEADERS).status == (400 if grows_during_move else 204)
-    assert raw_client.send_request("DELETE", path).status == 204
-    assert list_deleted(shared_cluster, bucket) == []
+    assert raw_client.send_request("DELETE", path, MOVE_HEADERS).status == 204
+    assert list_deleted(shared_cluster, bucket) == ([("trip", size + 1)] if grows_during_move else [])
 
 
 def test_keys_stay_text_and_a_purge_affects_only_its_key(shared_cluster, s3, bucket):

@@ -163,13 +163,15 @@ def restore_trip(shared_cluster, s3, bucket):
 @pytest.mark.parametrize("is_self_copy", [False, True])
 def test_aws_cli_move_keeps_a_closing_append(s3, raw_client, bucket, restore_trip, is_download, is_self_copy):
     path = f"/{bucket}/trip"
+    copy = ("PUT", f"/{bucket}/moved", MOVE_HEADERS | {"x-amz-copy-source": path})
+    read = ("GET", path, MOVE_HEADERS) if is_download else copy
     if is_self_copy:
         append_object(s3, bucket, "trip", 0, b"a")
         s3.copy_object(Bucket=bucket, Key="trip", CopySource=path, MetadataDirective="REPLACE")
-    else:
-        s3.put_object(Bucket=bucket, Key="trip", Body=b"a")
-    copy = ("PUT", f"/{bucket}/moved", MOVE_HEADERS | {"x-amz-copy-source": path})
-    read = ("GET", path, MOVE_HEADERS) if is_download else copy
+        assert raw_client.send_request(*read).error == (400, "InvalidArgument")
+        assert raw_client.send_request("DELETE", path, MOVE_HEADERS).error == (400, "InvalidArgument")
+        return
+    s3.put_object(Bucket=bucket, Key="trip", Body=b"a")
     assert raw_client.send_request(*read).status == 200
     assert raw_client.send_request("PUT", path, {OFFSET: "1", FINAL: "true"}, b"b").status == 200
     assert raw_client.send_request("DELETE", path, MOVE_HEADERS).status == 204

@@ -51,7 +51,7 @@ class EmptyObjectService : public ObjectService {
   Task<Result<void>> delete_object(ObjectName, pb::WriteConditions) override { return NoSuchBucket(); }
   Task<Result<void>> set_tags(ObjectName, pb::ObjectAttributes, pb::WriteConditions) override { return NoSuchBucket(); }
   Task<Result<void>> set_legal_hold(ObjectName, bool, pb::WriteConditions) override { return NoSuchBucket(); }
-  Task<Result<void>> record_moved_size(ObjectName, pb::WriteConditions, bool) override { return NoSuchBucket(); }
+  Task<Result<void>> record_moved_size(ObjectName, pb::CopiedExtent, bool) override { return NoSuchBucket(); }
   Task<Result<ListPage>> list_objects(ListQuery) override { return NoSuchBucket(); }
   Task<Result<uint64_t>> create_multipart(ObjectName, pb::UploadInfo) override { return NoSuchBucket(); }
   Task<Result<pb::UploadInfo>> get_multipart(ObjectName, uint64_t) override { return NoSuchBucket(); }

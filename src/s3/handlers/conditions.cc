@@ -1,8 +1,11 @@
 #include "s3/handlers/conditions.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <charconv>
 
+#include "policy/copy_records.h"
 #include "policy/etag.h"
 #include "policy/zone_floors.h"
 #include "protocol/generation.h"
@@ -10,6 +13,7 @@
 #include "range/write_rules.h"
 #include "s3/object_etag.h"
 #include "s3/timestamp.h"
+#include "s3/user_agent.h"
 
 namespace zonestore {
 namespace {
@@ -24,11 +28,6 @@ bool matches_any_etag(std::string_view list, const ObjectName& name, const pb::O
     }
   }
   return false;
-}
-
-// A copy onto the same key leaves a trip open, but not `is_appended`.
-bool is_open_for_appends(const ObjectFields& object) {
-  return (object.is_appended || object.replaces_trip) && !object.is_final;
 }
 
 // Version 0.2.0 did not record that a key changed twice in a second, and may have written any object that is older than
@@ -50,11 +49,12 @@ void add_etags(const ObjectName& name, std::optional<std::string_view> list,
   while (list && !list->empty()) add_etag(name, take_token(*list, ','), etags);
 }
 
-// Whether the reserve of a full cluster could hold a moved_size for all of its objects, if they were like `object`.
-// That field also makes the index store attributes again that several objects have shared.
-bool fits_in_reserve(const pb::ObjectInfo& object) {
-  constexpr size_t kMaxFieldBytes = 16;
-  return is_within_margin(object.attributes().size() + kMaxFieldBytes, object.size());
+// Whether the reserve of a full cluster could hold a CopyRecord for all of its objects, if they were like `object`.
+// It also makes the index store attributes again that several objects have shared.
+bool fits_in_reserve(const pb::ObjectInfo& object, bool is_part) {
+  constexpr size_t kWholeCopyBytes = 16;
+  constexpr size_t kPartCopyBytes = 40;
+  return is_within_margin(object.attributes().size() + (is_part ? kPartCopyBytes : kWholeCopyBytes), object.size());
 }
 
 }  // namespace
@@ -103,31 +103,43 @@ Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const Ob
   }
   if (conditions.if_none_match) return !matches_any_etag(*conditions.if_none_match, name, object, std::nullopt);
   const auto time_s = conditions.if_modified_since.and_then(parse_http_time);
-  return !time_s || distrust_old_date(fields, cluster_version).is_modified_since(*time_s) ||
-         is_open_for_appends(fields);
+  return !time_s || distrust_old_date(fields, cluster_version).is_modified_since(*time_s) || is_open_trip(object);
 }
 
 bool matches_if_range(std::string_view validator, const ObjectName& name, const pb::ObjectInfo& object,
                       const ClusterVersion& cluster_version) {
   if (const auto time_s = parse_http_time(validator)) {
-    return distrust_old_date(object, cluster_version).is_identified_by_time(*time_s) && !is_open_for_appends(object);
+    return distrust_old_date(object, cluster_version).is_identified_by_time(*time_s) && !is_open_trip(object);
   }
   return std::ranges::count(list_owner_etags(name.bucket, name.key, unquote_etag(validator)), format_etag(object)) > 0;
 }
 
-Task<Result<void>> prepare_move(S3Request& request, ObjectName source, const pb::ObjectInfo& object) {
-  ZS_CO_TRY(check_movable(object));
-  ZS_CO_ASSIGN(const pb::ObjectAttributes attributes, decode_object_attributes(object));
-  const bool is_protected = attributes.has_moved_size() || object.is_final();
-  if (is_protected || !request.authorize_access(kActionDelete, source.bucket, source.key)) co_return {};
-  pb::WriteConditions conditions;
-  conditions.set_if_version(object.version());
-  conditions.set_if_size(object.size());
+Task<Result<void>> record_copy(S3Request& request, ObjectName source, const pb::ObjectInfo& object,
+                               uint64_t multipart_id, uint64_t end_offset) {
+  pb::CopiedExtent extent = make_whole_extent(object);
+  // The client has chosen the parts' ranges by a size that it read earlier, which only an append can have outdated.
+  if (multipart_id != 0 && has_appends(object, object.attributes()) &&
+      is_feature_enabled(request.objects.get_cluster_version(), Feature::kCopyRecords)) {
+    const std::string destination = request.name.bucket + '/' + request.name.key;
+    extent.set_upload_hash(XXH3_64bits_withSeed(destination.data(), destination.size(), multipart_id) | 1);
+    extent.set_end_offset(end_offset);
+  } else if (object.is_final()) {
+    co_return {};
+  }
+  if (!CopyRecord(object.attributes()).add_extent(extent, object.version())) co_return {};
   source.caller = &request;
-  const Result<void> result =
-      co_await request.objects.record_moved_size(std::move(source), std::move(conditions), fits_in_reserve(object));
-  if (!has_error(result, ErrorCode::kPreconditionFailed)) co_return result;
-  co_return make_error(ErrorCode::kObjectChanged, "the object changed while the move began to read it");
+  const Result<void> result = co_await request.objects.record_moved_size(std::move(source), std::move(extent),
+                                                                         fits_in_reserve(object, multipart_id != 0));
+  if (has_error(result, ErrorCode::kNoSuchKey)) co_return {};  // The deletion has preceded the copy's response.
+  if (has_error(result, ErrorCode::kPreconditionFailed))
+    co_return make_error(ErrorCode::kObjectChanged, "the source changed while the copy began to read it");
+  co_return result;
+}
+
+Task<Result<void>> prepare_move(S3Request& request, ObjectName source, const pb::ObjectInfo& object) {
+  ZS_CO_TRY(check_movable(object, object.attributes()));
+  if (!request.authorize_access(kActionDelete, source.bucket, source.key)) co_return {};
+  co_return co_await record_copy(request, std::move(source), object);
 }
 
 void add_write_conditions(const S3Request& request, pb::WriteConditions& conditions) {
@@ -138,6 +150,11 @@ void add_write_conditions(const S3Request& request, pb::WriteConditions& conditi
   uint64_t generation = 0;  // No key has it, so a malformed value fails like an outdated one.
   const bool is_valid = std::from_chars(text->begin(), text->end(), generation, 16).ptr == text->end();
   conditions.set_if_generation(is_valid ? generation : 0);
+}
+
+bool may_be_copy_of_own_key(const S3Request& request) {
+  return may_append_by_overwrite(request) &&
+         is_feature_enabled(request.objects.get_cluster_version(), Feature::kCopyRecords);
 }
 
 bool names_other_generation(const S3Request& request, bool is_append) {

@@ -29,14 +29,19 @@ Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const Ob
 bool matches_if_range(std::string_view validator, const ObjectName& name, const pb::ObjectInfo& object,
                       const ClusterVersion& cluster_version);
 
-// Refuses `aws s3 mv` of an open trip. If `source` grows beyond `object`, which the request reads, the move's deletion
-// then keeps it or fails.
-// Errors: those of check_movable(); kObjectChanged; kNoSpace.
+// Precedes a copy of `object`, which was read from `source`. If the copy lacks appends, a deletion of `source` then
+// keeps it or fails. A copy that is a part names its `multipart_id` and the `end_offset` of its range.
+// Errors: kObjectChanged; kNoSpace.
+Task<Result<void>> record_copy(S3Request& request, ObjectName source, const pb::ObjectInfo& object,
+                               uint64_t multipart_id = 0, uint64_t end_offset = 0);
+// For a download by `aws s3 mv`. Errors: those of check_movable() and record_copy().
 Task<Result<void>> prepare_move(S3Request& request, ObjectName source, const pb::ObjectInfo& object);
 
 // Adds the request's If-Match and If-None-Match to `conditions`.
 void add_write_conditions(const S3Request& request, pb::WriteConditions& conditions);
-// Returns the same conditions, for WriteRequest.
+// Whether a PUT or a completed upload must set WriteConditions.may_be_copy.
+bool may_be_copy_of_own_key(const S3Request& request);
+// Returns the request's conditions, for WriteRequest.
 std::string serialize_write_conditions(const S3Request& request);
 // Whether the request has a condition on the generation that differs from the one which the key's owner has reported.
 bool names_other_generation(const S3Request& request, bool is_append);

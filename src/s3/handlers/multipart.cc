@@ -143,6 +143,7 @@ Task<Result<pb::ObjectInfo>> commit_upload(S3Request& request, pugi::xml_node ro
     if (attributes.ByteSizeLong() > kMaxPartChecksumsSize) attributes.Clear();
   }
   add_write_conditions(request, *operation.mutable_conditions());
+  operation.mutable_conditions()->set_may_be_copy(may_be_copy_of_own_key(request));
   co_return co_await request.objects.complete_multipart(request.name, std::move(operation));
 }
 

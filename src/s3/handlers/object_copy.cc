@@ -1,4 +1,5 @@
 #include "protocol/range_methods.h"
+#include "range/write_rules.h"
 #include "runtime/task_scope.h"
 #include "s3/body/checksum.h"
 #include "s3/handlers/conditions.h"
@@ -92,7 +93,7 @@ Result<ObjectName> parse_copy_source(const S3Request& request) {
 
 Task<Result<std::unique_ptr<ObjectReader>>> open_copy_source(S3Request& request, ObjectName source, ByteRange range) {
   ZS_CO_ASSIGN(auto reader, co_await request.objects.open_object(source, range));
-  if (is_part_of_move(request)) ZS_CO_TRY(co_await prepare_move(request, source, reader->get_object()));
+  if (is_part_of_move(request)) ZS_CO_TRY(check_movable(reader->get_object(), reader->get_object().attributes()));
   const ReadConditions conditions{.if_match = request.find_header("x-amz-copy-source-if-match"),
                                   .if_none_match = request.find_header("x-amz-copy-source-if-none-match"),
                                   .if_modified_since = request.find_header("x-amz-copy-source-if-modified-since"),
@@ -164,7 +165,11 @@ Result<std::optional<ByteRange>> parse_copy_range(const S3Request& request) {
 }
 
 // `xml` is the response's document, to which the caller then adds the result.
-Task<Result<WriteResponse>> write_copy(S3Request& request, WriteRequest& write, CopyBody& body, XmlWriter& xml) {
+Task<Result<WriteResponse>> write_copy(S3Request& request, const ObjectName& source_name, WriteRequest& write,
+                                       CopyBody& body, XmlWriter& xml) {
+  if (const ObjectReader& source = *body.get_stored_source(); !write.is_self_copy)
+    ZS_CO_TRY(
+        co_await record_copy(request, source_name, source.get_object(), write.multipart_id, source.get_end_offset()));
   TaskScope scope;
   scope.spawn(send_keep_alives(request, xml));
   co_return co_await request.objects.write_object(request.name, write, body);
@@ -187,7 +192,7 @@ Task<Result<void>> copy_object(S3Request& request) {
   CopyBody body(request.context.hash_workers, *reader,
                 algorithm == pb::CHECKSUM_NONE ? reader->get_object().checksum().algorithm() : algorithm);
   XmlWriter xml("CopyObjectResult");
-  ZS_CO_ASSIGN(const auto& response, co_await write_copy(request, write, body, xml));
+  ZS_CO_ASSIGN(const auto& response, co_await write_copy(request, source_name, write, body, xml));
   const pb::ObjectInfo object = response.object.to_message(write.attributes);
   xml.add_time("LastModified", response.object.get_last_modified_s() * 1000);
   xml.add_text("ETag", quote_etag(format_client_etag(request.name.bucket, request.name.key, object)));
@@ -211,7 +216,7 @@ Task<Result<void>> upload_part_copy(S3Request& request) {
   write.is_moved = is_part_of_move(request);
   CopyBody body(request.context.hash_workers, *reader, upload.checksum().algorithm());
   XmlWriter xml("CopyPartResult");
-  ZS_CO_TRY(co_await write_copy(request, write, body, xml));
+  ZS_CO_TRY(co_await write_copy(request, source_name, write, body, xml));
   xml.add_time("LastModified", request.context.runtime.get_unix_time_ms());
   xml.add_text("ETag", quote_etag(encode_hex(body.get_digests().md5.view())));
   add_checksum_element(body.get_digests().checksum, xml);

@@ -65,6 +65,11 @@ Task<Result<void>> hold_retried_trip(S3Request& request, uint64_t version) {
 Task<Result<void>> put_object(S3Request& request) {
   WriteRequest write;
   ZS_CO_TRY(parse_object_write(request, write));
+  if (may_be_copy_of_own_key(request)) {
+    pb::WriteConditions conditions;
+    conditions.set_may_be_copy(true);
+    write.conditions += conditions.SerializeAsString();
+  }
   RequestBody body(request);
   ZS_CO_TRY(co_await body.open_body({.needs_md5 = true, .streams_unsized_body = true}));
   ZS_CO_ASSIGN(const auto& response, co_await request.objects.write_object(request.name, write, body));

@@ -44,6 +44,14 @@ class KeptObjectTest : public RebuildTest {
     return run_task(kept.restore_object(object, /*replaces_object=*/false)).outcome;
   }
 
+  pb::ClusterStatus get_status() { return run_task(cluster.get_admin_client().get_status()).value(); }
+
+  // Returns the size of a trip that takes `fraction` of the budget.
+  uint64_t compute_trip_size(double fraction) {
+    simulator.run_for(3s);
+    return static_cast<uint64_t>(fraction * static_cast<double>(get_status().capacity_bytes()) / 100 / kReplicaCount);
+  }
+
   KeptWorkload kept{*this, kMainBucket};
 };
 
@@ -163,6 +171,63 @@ TEST_F(SingleRangeKeptObjectTest, ListingsContinueAmongTheVersionsOfOneKey) {
       run_task(client.execute_bucket_request(kMainBucket, RequestKind::kDelete)).has_error(ErrorCode::kBucketNotEmpty));
 }
 
+class KeptTripEvictionTest : public SingleRangeKeptObjectTest {
+ protected:
+  // A scan of the range's kept objects then takes many steps.
+  void keep_many_objects() {
+    run_task(kept.set_keep_duration(kPermanentKeepDuration));
+    for (int count = 0; count < 4000; ++count) put_object("file", 0);
+    run_task(kept.set_keep_duration(0s));
+  }
+
+  void keep_trip(const std::string& key, uint64_t size) {
+    create_trip(key, size);
+    delete_key(key);
+  }
+};
+
+TEST_F(KeptTripEvictionTest, OutageOfTargetsEvictsNothing) {
+  keep_trip(trip.key, compute_trip_size(0.9));
+  for (Node* target : cluster.get_nodes(Role::kTarget)) target->process.crash_process();
+  simulator.run_for(5s);
+  for (Node* target : cluster.get_nodes(Role::kTarget)) {
+    target->process.start_process();
+    simulator.run_for(3s);
+  }
+  EXPECT_THAT(list_kept_keys(), ElementsAreArray({trip.key}));
+}
+
+TEST_F(KeptTripEvictionTest, PurgeAndRestoreReduceTheReportedBytesAtOnce) {
+  keep_many_objects();
+  for (const bool restores : {false, true}) {
+    keep_trip(trip.key, compute_trip_size(0.6));
+    simulator.run_for(5s);
+    EXPECT_GT(get_status().kept_trip_bytes(), 0);
+    const KeptWorkload::KeptObjects objects = list_kept_objects();
+    const pb::KeptObjectSummary object = *std::ranges::find(objects, trip.key, &pb::KeptObjectSummary::key);
+    EXPECT_TRUE(restores ? restore_object(object) == Outcome::kSucceeded
+                         : run_task(kept.purge_objects({object})).has_value());
+    simulator.run_for(1s);
+    EXPECT_EQ(get_status().kept_trip_bytes(), 0);
+  }
+}
+
+TEST_F(KeptTripEvictionTest, FailedEvictionIsRepeated) {
+  keep_many_objects();
+  const uint64_t size = compute_trip_size(0.6);
+  keep_trip("first", size);
+  create_trip("second", size);
+  simulator.run_for(5s);
+  delete_key("second");
+  for (Node* target : cluster.get_nodes(Role::kTarget)) target->process.pause_process();
+  simulator.run_for(9s);
+  for (Node* target : cluster.get_nodes(Role::kTarget)) target->process.resume_process();
+  simulator.run_for(5s);
+  const std::vector<std::string> keys = list_kept_keys();
+  EXPECT_EQ(std::ranges::count(keys, "first"), 0);
+  EXPECT_EQ(std::ranges::count(keys, "second"), 1);
+}
+
 class SplitKeptObjectTest : public KeptObjectTest {
  protected:
   SplitKeptObjectTest()
@@ -215,15 +280,35 @@ class ChurnKeptObjectTest : public KeptObjectTest {
     }
     simulator.run_for(1s);
   }
+
+  void fill_cluster() {
+    for (int index = 0; get_status().fill() < 0.81; ++index) {
+      ASSERT_NO_FATAL_FAILURE(put_object(std::to_string(index), 5 * kMaxRecordPayloadSize));
+      simulator.run_for(300ms);
+    }
+  }
 };
+
+TEST_F(ChurnKeptObjectTest, RefusedDeletionsEvictNothing) {
+  create_trip("deleted", 8);
+  create_trip(trip.key, compute_trip_size(0.5));
+  ASSERT_NO_FATAL_FAILURE(fill_cluster());
+  delete_key("deleted");
+  pb::WriteConditions conditions;
+  conditions.set_if_generation(0);
+  for (int count = 0; count < 30; ++count) {
+    const Result<void> result = run_task(cluster.call_gateway<void>(
+        [&](GatewayThread thread) { return thread.service.delete_object(trip, conditions); }));
+    ASSERT_TRUE(has_error(result, ErrorCode::kPreconditionFailed));
+  }
+  simulator.run_for(2s);
+  EXPECT_THAT(list_kept_keys(), ElementsAreArray({"deleted"}));
+}
 
 TEST_F(ChurnKeptObjectTest, FastTurnoverKeepsNothingOnlyAtAHighFill) {
   replace_trips();
   EXPECT_FALSE(list_kept_keys().empty());
-  for (int index = 0; run_task(cluster.get_admin_client().get_status())->fill() < 0.81; ++index) {
-    ASSERT_NO_FATAL_FAILURE(put_object(std::to_string(index), 5 * kMaxRecordPayloadSize));
-    simulator.run_for(300ms);
-  }
+  ASSERT_NO_FATAL_FAILURE(fill_cluster());
   EXPECT_FALSE(list_kept_keys().empty());
   replace_trips();
   EXPECT_THAT(list_kept_keys(), IsEmpty());
