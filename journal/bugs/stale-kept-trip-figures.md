@@ -14,4 +14,4 @@
 
 **Cost.** The table takes about 170 bytes and the key for each trip, by calculation. The controller still adds reports that are up to a heartbeat apart.
 
-**Tests.** `KeptTripEvictionTest.PurgeAndRestoreReduceTheReportedBytesAtOnce` and `FailedEvictionIsRepeated`.
+**Tests.** `KeptTripEvictionTest.PurgeAndRestoreReduceTheReportedBytesAtOnce` and `ThreeTargetKeptTripTest.FailedEvictionIsRepeated`.

@@ -171,12 +171,14 @@ TEST_F(SingleRangeKeptObjectTest, ListingsContinueAmongTheVersionsOfOneKey) {
       run_task(client.execute_bucket_request(kMainBucket, RequestKind::kDelete)).has_error(ErrorCode::kBucketNotEmpty));
 }
 
-class KeptTripEvictionTest : public SingleRangeKeptObjectTest {
+class KeptTripEvictionTest : public KeptObjectTest {
  protected:
+  explicit KeptTripEvictionTest(ClusterConfig config = {.gateway_count = 1}) : KeptObjectTest(std::move(config)) {}
+
   // A scan of the range's kept objects then takes many steps.
   void keep_many_objects() {
     run_task(kept.set_keep_duration(kPermanentKeepDuration));
-    for (int count = 0; count < 4000; ++count) put_object("file", 0);
+    for (int count = 0; count < 16'000; ++count) put_object("file", 0);
     run_task(kept.set_keep_duration(0s));
   }
 
@@ -212,16 +214,32 @@ TEST_F(KeptTripEvictionTest, PurgeAndRestoreReduceTheReportedBytesAtOnce) {
   }
 }
 
-TEST_F(KeptTripEvictionTest, FailedEvictionIsRepeated) {
+// One paused target stalls the log, and the range stays with its owner.
+class ThreeTargetKeptTripTest : public KeptTripEvictionTest {
+ protected:
+  ThreeTargetKeptTripTest()
+      : KeptTripEvictionTest({.gateway_count = 1, .target_count = 3, .failure_domain_count = 3}) {}
+};
+
+TEST_F(ThreeTargetKeptTripTest, FailedEvictionIsRepeated) {
   keep_many_objects();
   const uint64_t size = compute_trip_size(0.6);
   keep_trip("first", size);
   create_trip("second", size);
-  simulator.run_for(5s);
+  simulator.run_for(10s);
+  keep_trip("small", 8);  // If that starts a scan, the next one falls within the stall.
+  simulator.run_for(300ms);
   delete_key("second");
-  for (Node* target : cluster.get_nodes(Role::kTarget)) target->process.pause_process();
-  simulator.run_for(9s);
-  for (Node* target : cluster.get_nodes(Role::kTarget)) target->process.resume_process();
+  Process& target = cluster.get_nodes(Role::kTarget).front()->process;
+  target.pause_process();
+  // A log without work is not stalled, and would accept the eviction.
+  TaskScope scope;
+  start_task(scope, [&]() -> Task<> {
+    co_await client.execute_request({kMainBucket, "file"}, {.kind = RequestKind::kDelete});
+  });
+  simulator.run_for(8s);
+  target.resume_process();
+  run_task(scope.join_tasks());
   simulator.run_for(5s);
   const std::vector<std::string> keys = list_kept_keys();
   EXPECT_EQ(std::ranges::count(keys, "first"), 0);
