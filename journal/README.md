@@ -96,6 +96,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [stalls-under-faults.md](stalls-under-faults.md) | GC and write admission during faults, even filling, few large zones, and hedges |
 | | [wait-tails-and-false-failovers.md](wait-tails-and-false-failovers.md) | Rare long waits with two failed targets, saturated links, and staggered heartbeats |
 | | [late-mutations.md](late-mutations.md) | Fencing the requests that a paused or isolated gateway still holds |
+| | [overtaken-requests.md](overtaken-requests.md) | One check at the commit for every delay after a request's first byte, and for commands |
 | | [key-marks.md](key-marks.md) | Which requests may be late, which wait for their close, and generations |
 | | [generations.md](generations.md) | Generations that never return, and that cover appends and holds |
 | | [production-shape.md](production-shape.md) | What failed with 48 gateways and 320 targets, and on 1,000 machines |

@@ -116,5 +116,5 @@ The new binary was built with `-O1`, and 0.3.0 with its full optimization. The f
 ## What remains
 
 - The limit in [promises.md](../docs/promises.md#unknown-outcomes).
-- If nginx answers two requests of one connection with 504 and both arrive late, the first can become the proof of the second, provided that it undoes nothing itself.
+- [Version 0.5.0](overtaken-requests.md) changed the rules for slow requests, parts, buckets and retries.
 - In a recreated bucket, and for 30 minutes after the finalization, ETags prove nothing, because the keys' former ones are unknown. Generations do.

@@ -4,6 +4,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 [known issues](../../docs/known-issues.md) list those that are open. A remainder that no server can fix is a limit in the manual.
 
 - [A stale drive on a stopped target kept a readmitted drive from resetting its zones](absent-stale-drive-blocks-retention.md)
+- [An abandoned copy committed long after its close, and undid later writes](abandoned-copy-undoes-later-writes.md)
 - [Added drives were withheld after earlier losses](added-drives-are-withheld.md)
 - [Targets that were added to a degraded cluster counted as missing in a rebuild](added-targets-count-as-incomplete.md)
 - [The HTTP server accepted requests that RFC 9112 forbids](ambiguous-requests-accepted.md)
@@ -123,6 +124,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A stalled CreateBucket undid a later DeleteBucket](late-bucket-change.md)
 - [A disk that was mounted after its target had started was never opened](late-disk-is-never-opened.md)
 - [A disk that was mounted late counted as replaced](late-mount-excuses-a-replica.md)
+- [A late part, abort or completion undid a later part](late-multipart-request.md)
 - [An abandoned PUT or DELETE executed if its close directly followed it](late-mutation-behind-its-close.md)
 - [A rehearsal's copy was admitted after a rebuild](late-rehearsal-copy-is-admitted.md)
 - [A target that started as a rebuild ended refused its own drive](late-target-refuses-its-drive.md)
@@ -167,6 +169,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [After one start on old copies, the original drives were stale for ever](original-drives-stay-stale.md)
 - [After many deletions, every new key counted as recently changed](overflowing-marks-delay-new-keys.md)
 - [A restart of targets evicted kept trips that were within their budget](outage-evicts-kept-trips.md)
+- [A late request passed as the retry of another, or as the successor of a late one](other-request-passes-as-retry.md)
 - [DeleteObjects quoted oversized keys](oversized-delete-key.md)
 - [An overwrite aborted a download, and clients then joined two objects (partly open)](overwrite-aborts-download.md)
 - [A rebuild took a cluster's own drives for several clusters](own-drives-are-several-clusters.md)
@@ -177,6 +180,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Partitioned gateways voted every healthy target out of service](partitioned-gateways-disable-targets.md)
 - [A target that could not reach the other targets stopped GC](partitioned-target-stops-gc.md)
 - [Behind a proxy, a paused gateway stalled uploads for a minute](paused-gateway-behind-proxy.md)
+- [A paused gateway executed an administrator's command late](paused-gateway-undoes-command.md)
 - [A client that paused within a large refused body got a reset](paused-refused-body-loses-connection.md)
 - [Unsigned, pipelined requests stopped a gateway's appends](pipelined-requests-stall-gateway.md)
 - [`s5cmd mv` lost a key that contains a space](plus-in-copy-source.md)
@@ -274,7 +278,9 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A download that a shutdown aborted was missing from the access log](shutdown-omits-download-from-access-log.md)
 - [A shutdown omitted the keys of DeleteObjects from the access log](shutdown-omits-keys-from-access-log.md)
 - [A steadily arriving body expired as idle](slow-body-expires.md)
+- [One gateway's slow clock let a late PUT enter a recreated bucket](slow-clock-dates-recreated-bucket.md)
 - [An etcd leader with a slow disk stopped all failovers](slow-etcd-leader-stops-failover.md)
+- [A DELETE or copy with a slow head undid a later write](slow-head-undoes-later-write.md)
 - [A steady, slow reader was disconnected behind a proxy](slow-reader-behind-proxy.md)
 - [A slow first append could not recreate a deleted trip](slow-recreation-is-refused.md)
 - [Two slow targets caused 507 at 85% full](slow-targets-cause-507.md)
@@ -305,6 +311,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A timeout cancelled a superblock write, and the drive stayed stalled until a restart](timeout-cancels-superblock-write.md)
 - [Tiny appends filled a cluster within a quota](tiny-appends-evade-a-quota.md)
 - [Bodies of tiny chunks stalled a gateway](tiny-chunks-stall-gateway.md)
+- [Over HTTPS, an asyncio client's close went unnoticed](tls-close-notify-is-ignored.md)
 - [Tombstones keep an empty cluster full (open for buckets that still exist)](tombstones-keep-cluster-full.md)
 - [A torn footer kept a stale drive that writes needed](torn-footer-keeps-a-stale-drive.md)
 - [One transient NVMe status failed a ZNS drive](transient-nvme-status-fails-a-drive.md)

@@ -6,6 +6,7 @@
 
 #include "cluster/admin_client.h"
 #include "format/record_limits.h"
+#include "protocol/state_token.h"
 
 namespace zonestore {
 
@@ -21,6 +22,7 @@ inline bool has_domains_for_writes(const pb::ClusterStatus& status) {
 // Calls an idempotent `method` on the running gateways in turn, until one gives a final answer. It outlasts a failover.
 // A reply with `is_in_progress` repeats the call, and does not count towards the timeout. With `needs_writes`, no call
 // is repeated while fewer than three failure domains are up. `recent_status` saves the first attempt a request.
+// It supplies the request's `state_token`, if it has one.
 template <typename Request, typename Response>
 Task<Result<Response>> call_any_gateway(NodeEnvironment environment, RpcMethod<Request, Response> method,
                                         Request request, bool needs_writes = false,
@@ -31,6 +33,7 @@ Task<Result<Response>> call_any_gateway(NodeEnvironment environment, RpcMethod<R
   TimePoint deadline = runtime.get_time() + kTimeout;
   AdminClient admin(environment);
   Error error{.code = ErrorCode::kUnavailable, .message = "no gateway is up"};
+  if constexpr (requires { request.state_token(); }) request.set_state_token(0);
   for (size_t call_count = 0, failure_count = 0; runtime.get_time() < deadline;) {
     if (!recent_status) {
       ZS_CO_ASSIGN(recent_status, co_await admin.get_status());
@@ -56,6 +59,14 @@ Task<Result<Response>> call_any_gateway(NodeEnvironment environment, RpcMethod<R
         }
       }
       if (reply) co_return std::move(reply->message);
+      if constexpr (requires { request.state_token(); }) {
+        if (has_state_token(reply.error())) {
+          error = reply.error();
+          request.set_state_token(error.detail);
+          recent_status = status;
+          continue;
+        }
+      }
       ++failure_count;
       error = reply.error();
       if (error.code == ErrorCode::kNoSuchBucket || error.code == ErrorCode::kNoSuchKey ||

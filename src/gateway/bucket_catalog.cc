@@ -7,6 +7,7 @@
 #include "gateway/catalog_guard.h"
 #include "gateway/range_client.h"
 #include "protocol/keys.h"
+#include "protocol/state_token.h"
 
 namespace zonestore {
 namespace {
@@ -119,28 +120,31 @@ Task<Result<BucketCatalog::BucketList>> BucketCatalog::cache_all_entries(uint64_
 }
 
 Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::create_bucket(std::string name, pb::BucketSettings settings,
-                                                                        Precondition precondition) {
+                                                                        std::string mark, Precondition precondition) {
   pb::Bucket bucket;
   bucket.set_name(std::move(name));
   bucket.set_bucket_id(std::max(runtime_.generate_random(), kCatalogBucketId + 1));
   bucket.set_generation(1);
   if (settings.ByteSizeLong() > 0) *bucket.mutable_settings() = std::move(settings);
-  bucket.set_created_ms(runtime_.get_unix_time_ms());
+  bucket.set_created_ms(runtime_.get_max_unix_time_ms());
+  bucket.set_mark(std::move(mark));
   return store_bucket(std::move(bucket), /*revision=*/0, std::move(precondition));
 }
 
-Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::update_settings(
-    std::string name, std::function<void(pb::BucketSettings&)> modify, Precondition precondition,
-    std::optional<uint64_t> max_lifecycle_bytes) {
+Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::update_settings(std::string name,
+                                                                          std::function<void(pb::Bucket&)> modify,
+                                                                          Precondition precondition,
+                                                                          std::optional<uint64_t> max_lifecycle_bytes) {
   const auto modify_settings = [modify = std::move(modify)](pb::Bucket& bucket) {
-    modify(*bucket.mutable_settings());
+    modify(bucket);
     bucket.set_settings_version(bucket.settings_version() + 1);
     return true;
   };
   return modify_bucket(std::move(name), modify_settings, std::move(precondition), max_lifecycle_bytes);
 }
 
-Task<Result<void>> BucketCatalog::remove_bucket(BucketPointer closed, Precondition precondition) {
+Task<Result<void>> BucketCatalog::remove_bucket(BucketPointer closed,
+                                                std::function<Result<void>(const pb::Bucket&)> check_removal) {
   ZS_CO_ASSIGN(const Entry entry, co_await read_entry(closed->name()));
   if (entry.bucket->bucket_id() != closed->bucket_id() || entry.bucket->generation() != closed->generation()) {
     co_return make_error(ErrorCode::kConflict, "bucket {} was used while it was being deleted", closed->name());
@@ -152,7 +156,7 @@ Task<Result<void>> BucketCatalog::remove_bucket(BucketPointer closed, Preconditi
                                     .writes = {{key, std::nullopt},
                                                {tombstone_key, make_index_key(closed->bucket_id(), "")},
                                                {make_removal_key(key), "1"}}},
-                                   precondition));
+                                   [&] { return check_removal(*entry.bucket); }));
   entries_.erase(closed->name());
   refreshed_revision_.reset();
   co_return {};
@@ -284,7 +288,7 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::modify_bucket(std::str
     }
     Result<BucketPointer> stored =
         co_await store_bucket(std::move(bucket), entry.revision, precondition, catalog_revision);
-    if (!has_error(stored, ErrorCode::kConflict)) co_return stored;
+    if (!has_error(stored, ErrorCode::kConflict) || has_state_token(stored.error())) co_return stored;
   }
 }
 
@@ -319,6 +323,8 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::store_bucket(pb::Bucke
     ZS_CO_ASSIGN(const int64_t removed_ms,
                  co_await prune_predecessors(ranges_, bucket.name(), runtime_.get_min_unix_time_ms()));
     bucket.set_predecessor_removed_ms(removed_ms);
+    // It stands in for the marks of the predecessor's keys.
+    bucket.set_created_ms(std::max(bucket.created_ms(), removed_ms));
     // An HTTP date has whole seconds, and must not identify objects of both the removed bucket and its successor.
     if (removed_ms != 0) {
       const auto delay = ((removed_ms / 1000 + 1) * 1s) - (runtime_.get_min_unix_time_ms() * 1ms);

@@ -43,12 +43,14 @@ class BucketCatalog {
   Task<Result<void>> refresh_cache();
 
   // Errors: kConflict if the bucket exists, or may have been removed during the call.
-  Task<Result<BucketPointer>> create_bucket(std::string name, pb::BucketSettings settings, Precondition precondition);
+  Task<Result<BucketPointer>> create_bucket(std::string name, pb::BucketSettings settings, std::string mark,
+                                            Precondition precondition);
   // Errors: kNoSpace if the settings of all buckets with lifecycle rules would exceed `max_lifecycle_bytes`.
-  Task<Result<BucketPointer>> update_settings(std::string name, std::function<void(pb::BucketSettings&)> modify,
+  Task<Result<BucketPointer>> update_settings(std::string name, std::function<void(pb::Bucket&)> modify,
                                               Precondition precondition, std::optional<uint64_t> max_lifecycle_bytes);
+  // `check_removal` is a Precondition that gets the stored definition.
   // Requires: every range has closed `closed`. Errors: kConflict if a request has reopened it.
-  Task<Result<void>> remove_bucket(BucketPointer closed, Precondition precondition);
+  Task<Result<void>> remove_bucket(BucketPointer closed, std::function<Result<void>(const pb::Bucket&)> check_removal);
   // Called after kBucketClosed. Returns the current definition, first cancelling a deletion that has not finished.
   Task<Result<BucketPointer>> reopen_bucket(BucketPointer closed);
 

@@ -6,6 +6,7 @@
 #include "cluster/coordinator_keys.h"
 #include "protocol/bucket_policy.h"
 #include "protocol/keys.h"
+#include "protocol/state_token.h"
 
 namespace zonestore {
 namespace {
@@ -27,6 +28,10 @@ pb::KeyInterval get_bucket_interval(const pb::Bucket& bucket) {
   return make_interval(start, get_prefix_end(start));
 }
 
+uint64_t compute_state_token(const pb::Bucket& bucket) {
+  return ((bucket.bucket_id() + bucket.settings_version()) << 1) | 1;
+}
+
 // For a change that etcd has committed. `completion` is the result of the steps after that.
 Result<void> make_change_result(const Result<void>& completion) {
   if (completion || completion.error().code == ErrorCode::kNoSuchBucket) return {};
@@ -43,8 +48,8 @@ Task<Result<void>> BucketManager::create_bucket(std::string name, pb::BucketSett
     const Result<BucketCatalog::BucketPointer> existing = co_await catalog_.load_bucket(name);
     if (has_error(existing, ErrorCode::kNoSuchBucket)) {
       ZS_CO_TRY(co_await admit_definition(kCatalogBucketId, name.size() + settings.ByteSizeLong()));
-      const Result<BucketCatalog::BucketPointer> created =
-          co_await catalog_.create_bucket(name, settings, check_caller);
+      const Result<BucketCatalog::BucketPointer> created = co_await catalog_.create_bucket(
+          name, settings, order_guard_.make_mark(/*previous_mark=*/"", caller), check_caller);
       if (has_error(created, ErrorCode::kConflict)) continue;
       ZS_CO_TRY(created);
       co_return make_change_result(co_await record_bucket(*created));
@@ -65,10 +70,10 @@ Task<Result<BucketCatalog::BucketPointer>> BucketManager::get_bucket(std::string
 }
 
 Task<Result<void>> BucketManager::update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify,
-                                                const Caller* caller) {
+                                                const Caller* caller, std::optional<uint64_t> state_token) {
   co_await wait_for_close(caller);
-  const auto check_caller = [&] { return incarnation_.check_caller(caller); };
   ZS_CO_ASSIGN(const auto current, co_await catalog_.load_bucket(name, /*is_hint=*/true));
+  ZS_CO_TRY(check_state_token(state_token, compute_state_token(*current)));
   pb::BucketSettings settings = current->settings();
   modify(settings);
   if (has_unresolved_rules(settings)) {
@@ -89,8 +94,21 @@ Task<Result<void>> BucketManager::update_bucket(std::string name, std::function<
     }
   }
   ZS_CO_TRY(co_await check_failure_domains(current->bucket_id()));
-  ZS_CO_ASSIGN(const auto bucket, co_await catalog_.update_settings(std::move(name), std::move(modify), check_caller,
-                                                                    max_lifecycle_bytes));
+  pb::Bucket previous;
+  const auto modify_bucket = [&](pb::Bucket& changed) {
+    previous = changed;
+    modify(*changed.mutable_settings());
+    changed.set_mark(order_guard_.make_mark(previous.mark(), caller));
+  };
+  const auto check_change = [&]() -> Result<void> {
+    ZS_TRY(check_state_token(state_token, compute_state_token(previous)));
+    ZS_TRY(incarnation_.check_caller(caller));
+    return order_guard_.check_order(previous, caller);
+  };
+  const auto updated =
+      co_await catalog_.update_settings(std::move(name), modify_bucket, check_change, max_lifecycle_bytes);
+  if (!updated) co_return co_await order_guard_.report_error(updated.error(), caller);
+  const BucketCatalog::BucketPointer& bucket = *updated;
   Result<void> completion = co_await record_bucket(bucket);
   // Also if the rules are the same, because this may be the retry of the request that changed them.
   if (completion) completion = co_await fence_expirations(bucket);
@@ -99,7 +117,6 @@ Task<Result<void>> BucketManager::update_bucket(std::string name, std::function<
 
 Task<Result<void>> BucketManager::delete_bucket(std::string name, const Caller* caller) {
   co_await wait_for_close(caller);
-  const auto check_caller = [&] { return incarnation_.check_caller(caller); };
   const TimePoint deadline = environment_.runtime.get_time() + kRequestHoldTimeout;
   while (environment_.runtime.get_time() < deadline) {
     ZS_CO_ASSIGN(const auto bucket, co_await catalog_.load_bucket(name));
@@ -112,9 +129,13 @@ Task<Result<void>> BucketManager::delete_bucket(std::string name, const Caller* 
     // The next request would reopen the earlier ranges too, but an outage may prevent that by then.
     if (has_error(closed, ErrorCode::kBucketNotEmpty)) co_await record_bucket(bucket);
     ZS_CO_TRY(closed);
-    const Result<void> removed = co_await catalog_.remove_bucket(bucket, check_caller);
+    const auto check_removal = [&](const pb::Bucket& stored) -> Result<void> {
+      ZS_TRY(incarnation_.check_caller(caller));
+      return order_guard_.check_order(stored, caller);
+    };
+    const Result<void> removed = co_await catalog_.remove_bucket(bucket, check_removal);
     if (has_error(removed, ErrorCode::kConflict)) continue;
-    ZS_CO_TRY(removed);
+    if (!removed) co_return co_await order_guard_.report_error(removed.error(), caller);
     ZS_PROBE("bucket.removed");
     request.set_forget_bucket(true);
     co_await send_to_ranges(get_bucket_interval(*bucket), request);

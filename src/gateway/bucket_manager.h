@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/bucket_catalog.h"
+#include "gateway/bucket_order_guard.h"
 #include "gateway/range_client.h"
 #include "gateway/webhook_registry.h"
 #include "segment/target_monitor.h"
@@ -23,9 +24,9 @@ class BucketManager {
   Task<Result<void>> create_bucket(std::string name, pb::BucketSettings settings, const Caller* caller);
   // Returns only settings that a rebuild of etcd would restore.
   Task<Result<BucketCatalog::BucketPointer>> get_bucket(std::string name);
-  // After a success, the earlier lifecycle rules delete nothing.
+  // After a success, the earlier lifecycle rules delete nothing. See state_token.h for `state_token`.
   Task<Result<void>> update_bucket(std::string name, std::function<void(pb::BucketSettings&)> modify,
-                                   const Caller* caller);
+                                   const Caller* caller, std::optional<uint64_t> state_token = {});
   Task<Result<void>> delete_bucket(std::string name, const Caller* caller);
 
   // Refreshes the catalog's cache, and logs the definitions that an interrupted request did not. Runs until cancelled.
@@ -59,6 +60,7 @@ class BucketManager {
   Incarnation& incarnation_;
   const TargetMonitor& targets_;
   WebhookRegistry& webhooks_;
+  BucketOrderGuard order_guard_{environment_.runtime, view_};
 };
 
 }  // namespace zonestore

@@ -5,6 +5,7 @@
 #include "protocol/kept_object_methods.h"
 #include "protocol/keys.h"
 #include "protocol/list_entries.h"
+#include "protocol/state_token.h"
 #include "runtime/task_scope.h"
 
 namespace zonestore {
@@ -83,6 +84,7 @@ Task<Result<pb::RestoreObjectResponse>> KeptObjectService::restore_object(pb::Re
   restore.set_version(request.object().version());
   restore.set_commit_lsn(request.object().commit_lsn());
   restore.set_replaces_object(request.replaces_object());
+  if (request.has_state_token()) restore.set_state_token(request.state_token());
   BucketClient client(catalog_, ranges_, request.bucket(), caller);
   ZS_CO_TRY(co_await client.send_request(request.object().key(), mutation));
   co_return {};
@@ -125,7 +127,7 @@ Task<Result<pb::SetBucketResponse>> KeptObjectService::set_bucket(pb::SetBucketR
     if (request.has_max_event_backlog_count())
       settings.mutable_events()->set_max_backlog_count(request.max_event_backlog_count());
   };
-  ZS_CO_TRY(co_await buckets_.update_bucket(request.bucket(), modify, /*caller=*/nullptr));
+  ZS_CO_TRY(co_await buckets_.update_bucket(request.bucket(), modify, /*caller=*/nullptr, find_state_token(request)));
   co_return {};
 }
 

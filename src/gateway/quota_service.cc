@@ -7,7 +7,9 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "gateway/caller.h"
 #include "protocol/quota_methods.h"
+#include "protocol/state_token.h"
 #include "quota/range_survey.h"
 #include "quota/usage.h"
 
@@ -56,7 +58,40 @@ std::unexpected<Error> make_moved_error() {
   return make_error(ErrorCode::kUnavailable, "the range that stores the quotas is moving to another owner");
 }
 
+Result<void> check_quota_token(const QuotaLedger& ledger, const std::string& index_prefix,
+                               std::optional<uint64_t> token) {
+  if (!token || !ledger.may_have_changed_since(index_prefix, *token)) return {};
+  return make_state_token_error(ledger.get_rules_version());
+}
+
+Task<Result<void>> store_quota(SystemRecords records, std::string index_prefix, std::optional<uint64_t> max_bytes) {
+  const std::string record_prefix = make_record_prefix(index_prefix);
+  ZS_CO_ASSIGN(std::vector<std::string> suffixes, co_await records.list_records(record_prefix));
+  std::erase_if(suffixes, [](const std::string& suffix) { return suffix.size() != kNumbersLength; });
+  if (max_bytes) {
+    const uint64_t sequence = suffixes.empty() ? 0 : parse_number(suffixes.back()) + 1;
+    const std::string name = fmt::format("{}{:016x}{:016x}", record_prefix, sequence, *max_bytes);
+    Result<void> added = co_await records.add_record(name);
+    if (has_error(added, ErrorCode::kNoSpace)) added = co_await records.add_records_to_reserve({name});
+    ZS_CO_TRY(added);
+  }
+  for (const std::string& suffix : suffixes) ZS_CO_TRY(co_await records.remove_record(record_prefix + suffix));
+  co_return {};
+}
+
 }  // namespace
+
+// Fences the writes of a change once another thread may have a ledger, and may have stored a later change.
+struct QuotaService::LedgerCaller final : Caller {
+  explicit LedgerCaller(const QuotaService& owner) : service(owner) {}
+  TimePoint get_arrival_time() const override { return start_time; }
+  bool is_abandoned() const override { return service.get_owned_epoch() != epoch; }
+  uint64_t get_credential_hash() const override { return 0; }
+
+  const QuotaService& service;
+  const uint64_t epoch = service.ledger_epoch_;
+  const TimePoint start_time = service.environment_.runtime.get_time();
+};
 
 void QuotaService::register_handlers(RpcDispatcher& dispatcher) {
   dispatcher.register_handler(kSetQuota, [this](pb::SetQuotaRequest request) { return set_quota(std::move(request)); });
@@ -123,11 +158,13 @@ Task<Result<pb::SetQuotaResponse>> QuotaService::set_quota(pb::SetQuotaRequest r
   if (request.has_max_bytes()) {
     max_bytes = request.max_bytes();
     ZS_CO_ASSIGN(const LedgerPointer ledger, co_await load_ledger());
+    ZS_CO_TRY(check_quota_token(*ledger, index_prefix, find_state_token(request)));
     ZS_CO_TRY(check_new_quota(*ledger, index_prefix));
     // This precedes the record, so every later owner of a stored quota's keys asks for it.
     ZS_CO_TRY(co_await survey_ranges(environment_, view_, make_poll(Poll::ENABLE_QUOTAS, index_prefix)));
   }
-  ZS_CO_ASSIGN(const std::optional<uint64_t> previous_max_bytes, co_await change_quota(index_prefix, max_bytes));
+  ZS_CO_ASSIGN(const std::optional<uint64_t> previous_max_bytes,
+               co_await change_quota(index_prefix, max_bytes, find_state_token(request)));
   if (const auto loaded = co_await survey_ranges(environment_, view_, make_poll(Poll::LOAD_RULES, index_prefix));
       !loaded) {
     co_return make_error(ErrorCode::kUnknownOutcome, "the change is stored, but not yet applied everywhere: {}",
@@ -139,17 +176,19 @@ Task<Result<pb::SetQuotaResponse>> QuotaService::set_quota(pb::SetQuotaRequest r
 }
 
 Task<Result<std::optional<uint64_t>>> QuotaService::change_quota(std::string index_prefix,
-                                                                 std::optional<uint64_t> max_bytes) {
+                                                                 std::optional<uint64_t> max_bytes,
+                                                                 std::optional<uint64_t> state_token) {
   const Semaphore::Permit lock = co_await change_lock_.acquire();
   ZS_CO_ASSIGN(const LedgerPointer ledger, co_await load_ledger());
-  const uint64_t epoch = ledger_epoch_;
+  const LedgerCaller caller(*this);
+  ZS_CO_TRY(check_quota_token(*ledger, index_prefix, state_token));
   if (max_bytes) ZS_CO_TRY(check_new_quota(*ledger, index_prefix));
-  const Result<void> stored = co_await store_quota(index_prefix, max_bytes);
+  const Result<void> stored = co_await store_quota(records_.bind_caller(caller), index_prefix, max_bytes);
   // The records may have changed nevertheless.
   if (!stored && !has_error(stored, ErrorCode::kNoSpace)) ledger_ = nullptr;
   ZS_CO_TRY(stored);
   // Another ledger may have loaded the records before this change. The repeated request tells that one.
-  if (get_owned_epoch() != epoch) co_return make_moved_error();
+  if (caller.is_abandoned()) co_return make_moved_error();
   const auto previous = ledger->get_quotas().find(index_prefix);
   const auto previous_max_bytes =
       previous == ledger->get_quotas().end() ? std::nullopt : std::optional(previous->second.max_bytes);
@@ -159,21 +198,6 @@ Task<Result<std::optional<uint64_t>>> QuotaService::change_quota(std::string ind
     ledger->remove_quota(index_prefix);
   }
   co_return previous_max_bytes;
-}
-
-Task<Result<void>> QuotaService::store_quota(std::string index_prefix, std::optional<uint64_t> max_bytes) {
-  const std::string record_prefix = make_record_prefix(index_prefix);
-  ZS_CO_ASSIGN(std::vector<std::string> suffixes, co_await records_.list_records(record_prefix));
-  std::erase_if(suffixes, [](const std::string& suffix) { return suffix.size() != kNumbersLength; });
-  if (max_bytes) {
-    const uint64_t sequence = suffixes.empty() ? 0 : parse_number(suffixes.back()) + 1;
-    const std::string name = fmt::format("{}{:016x}{:016x}", record_prefix, sequence, *max_bytes);
-    Result<void> added = co_await records_.add_record(name);
-    if (has_error(added, ErrorCode::kNoSpace)) added = co_await records_.add_records_to_reserve({name});
-    ZS_CO_TRY(added);
-  }
-  for (const std::string& suffix : suffixes) ZS_CO_TRY(co_await records_.remove_record(record_prefix + suffix));
-  co_return {};
 }
 
 Task<Result<BucketCatalog::BucketList>> QuotaService::load_buckets(std::string name) {

@@ -14,7 +14,7 @@ namespace zonestore {
 // Errors of all methods: kNoSuchBucket, kUnavailable; kNotImplemented before the upgrade is finalized.
 class QuotaService {
  public:
-  QuotaService(NodeEnvironment environment, ClusterView& view, BucketCatalog& catalog, RecordStore& records)
+  QuotaService(NodeEnvironment environment, ClusterView& view, BucketCatalog& catalog, SystemRecords& records)
       : environment_(environment), view_(view), catalog_(catalog), records_(records) {}
 
   void register_handlers(RpcDispatcher& dispatcher);
@@ -29,6 +29,8 @@ class QuotaService {
  private:
   using LedgerPointer = std::shared_ptr<QuotaLedger>;
 
+  struct LedgerCaller;
+
   // Returns 0 unless the cluster map gives the ledger's key to this thread.
   uint64_t get_owned_epoch() const;
   template <typename Request, typename Response>
@@ -36,8 +38,8 @@ class QuotaService {
   Task<Result<LedgerPointer>> load_ledger();
   Task<Result<pb::ReportQuotasResponse>> answer_reports(pb::ReportQuotasRequest request);
   // Changes the system records, and then the ledger. Returns the previous limit.
-  Task<Result<std::optional<uint64_t>>> change_quota(std::string index_prefix, std::optional<uint64_t> max_bytes);
-  Task<Result<void>> store_quota(std::string index_prefix, std::optional<uint64_t> max_bytes);
+  Task<Result<std::optional<uint64_t>>> change_quota(std::string index_prefix, std::optional<uint64_t> max_bytes,
+                                                     std::optional<uint64_t> state_token = {});
   Task<Result<BucketCatalog::BucketList>> load_buckets(std::string name);
   // Runs for as long as this thread has a ledger.
   Task<> maintain_ledger();
@@ -46,7 +48,7 @@ class QuotaService {
   NodeEnvironment environment_;
   ClusterView& view_;
   BucketCatalog& catalog_;
-  RecordStore& records_;
+  SystemRecords& records_;
   LedgerPointer ledger_;
   uint64_t ledger_epoch_ = 0;
   Semaphore load_lock_{1};

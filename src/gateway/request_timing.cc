@@ -12,14 +12,14 @@ namespace {
 constexpr Duration kMinHarmfulDelay = 500ms;
 constexpr Duration kMaxCurrentSignatureAge = 1100ms;  // A signing time is truncated to a second.
 
-bool has_slow_body(const RequestTiming::Arrival& arrival) {
+bool has_slow_transfer(const RequestTiming::Arrival& arrival) {
   return arrival.end_time - arrival.head_time >= kMinHarmfulDelay;
 }
 
 // Whatever the client's clock, a request's delay is no longer than its own connection was idle.
 bool is_prompt(const RequestTiming::Arrival& arrival) {
   return arrival.previous_response_time && arrival.head_time - *arrival.previous_response_time < kMinHarmfulDelay &&
-         !has_slow_body(arrival);
+         !has_slow_transfer(arrival);
 }
 
 bool has_current_signature(const Runtime& runtime, const RequestTiming::Arrival& arrival) {
@@ -41,7 +41,7 @@ RequestTiming::RequestTiming(Runtime& runtime, const Arrival& arrival)
     : runtime_(runtime),
       arrival_(arrival),
       is_prompt_(is_prompt(arrival)),
-      appears_delayed_(!is_prompt_ && (has_slow_body(arrival) || !has_current_signature(runtime, arrival))) {}
+      appears_delayed_(!is_prompt_ && (has_slow_transfer(arrival) || !has_current_signature(runtime, arrival))) {}
 
 void RequestTiming::fill_origin(RequestOrigin& origin) const {
   const auto get_age_ms = [&](TimePoint time) {
@@ -60,6 +60,11 @@ void RequestTiming::fill_origin(RequestOrigin& origin) const {
             .is_prompt = is_prompt_,
             .appears_delayed = appears_delayed_,
             .write_source = origin.write_source};
+  if (!arrival_.always_closes_early) return;
+  // A URL whose time followed the request's first byte is from a clock that is ahead.
+  const int64_t url_age_ms = runtime_.get_max_unix_time_ms() - (arrival_.signed_s * 1000);
+  origin.has_url_age = url_age_ms >= origin.head_age_ms && url_age_ms < kMarkLifetimeMs;
+  if (origin.has_url_age) origin.response_age_ms = static_cast<uint32_t>(url_age_ms);
 }
 
 bool RequestTiming::may_be_abandoned() const {
@@ -79,6 +84,15 @@ Task<> RequestTiming::wait_before_refusal() {
   count_wait("refusal");
   if (!refusal_time_) refusal_time_ = runtime_.get_time() + kLateRequestRefusalDelay;
   co_await runtime_.sleep_until(*refusal_time_);
+}
+
+Task<Result<void>> refuse_late_request(Runtime& runtime, RequestTiming* timing, std::string reason) {
+  if (timing != nullptr) {
+    co_await timing->wait_before_refusal();
+  } else {
+    co_await runtime.sleep_for(kLateRequestRefusalDelay);
+  }
+  co_return make_error(ErrorCode::kFenced, "{}; sign it again within 4 s, or correct the client's clock", reason);
 }
 
 }  // namespace zonestore

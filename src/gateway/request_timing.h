@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/result.h"
 #include "protocol/request_origin.h"
 #include "runtime/runtime.h"
 #include "runtime/task.h"
@@ -28,6 +29,8 @@ class RequestTiming {
     Duration close_wait{};  // How long the close of a client that has given up may trail its request.
     // The client may close without reading the response, so its close matters only if the request could undo something.
     bool may_close_early = false;
+    // It always does, also if a proxy hides that. Only the signing time of its URL can show that it undoes nothing.
+    bool always_closes_early = false;
   };
 
   // Requires: the whole request has been read.
@@ -38,6 +41,7 @@ class RequestTiming {
   bool appears_delayed() const { return appears_delayed_; }
   // Whether the client may have given up although its close has not counted yet.
   bool may_be_abandoned() const;
+  bool assumes_close() const { return arrival_.always_closes_early && has_awaited_close_; }
   bool ignores_close() const { return arrival_.may_close_early && may_be_abandoned(); }
 
   // Afterwards may_be_abandoned() is false. The keys of a DeleteObjects share both waits.
@@ -53,5 +57,8 @@ class RequestTiming {
   bool has_awaited_close_ = false;
   std::optional<TimePoint> refusal_time_;
 };
+
+// Returns the client's error for kPossiblyLate after kLateRequestRefusalDelay. `timing` may be null.
+Task<Result<void>> refuse_late_request(Runtime& runtime, RequestTiming* timing, std::string reason);
 
 }  // namespace zonestore

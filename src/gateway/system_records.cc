@@ -52,13 +52,18 @@ Task<Result<std::vector<std::string>>> SystemRecords::list_records(std::string p
   co_return suffixes;
 }
 
+Task<Result<void>> SystemRecords::send_mutation(pb::RangeRequest request) {
+  pb::RangeResponse response;
+  co_return co_await ranges_.send_call({request, response}, caller_);
+}
+
 Task<Result<void>> SystemRecords::add_record(std::string name) {
   const pb::RangeRequest request = make_request(name);
   WriteRequest write;
   write.key = request.key();
   write.bucket_generation = request.bucket_generation();
   WriteResponse response;
-  co_return co_await ranges_.send_call({write, response}, /*caller=*/nullptr);
+  co_return co_await ranges_.send_call({write, response}, caller_);
 }
 
 Task<Result<void>> SystemRecords::add_records_to_reserve(std::set<std::string> names) {
@@ -79,7 +84,7 @@ Task<Result<void>> SystemRecords::add_records_to_reserve(std::set<std::string> n
   for (const std::string& name : names) {
     pb::RangeRequest request = make_request(name);
     request.mutable_record_bucket();  // This needs no admission, and an empty definition is stored as an empty object.
-    ZS_CO_TRY(co_await ranges_.send_request(request));
+    ZS_CO_TRY(co_await send_mutation(std::move(request)));
   }
   co_return {};
 }
@@ -87,7 +92,7 @@ Task<Result<void>> SystemRecords::add_records_to_reserve(std::set<std::string> n
 Task<Result<void>> SystemRecords::remove_record(std::string name) {
   pb::RangeRequest request = make_request(name);
   request.mutable_delete_object();
-  ZS_CO_TRY(co_await ranges_.send_request(request));
+  ZS_CO_TRY(co_await send_mutation(std::move(request)));
   co_return {};
 }
 
@@ -110,7 +115,7 @@ Task<Result<void>> SystemRecords::replace_value(std::string name, uint64_t versi
   pb::RangeRequest request = make_request(name);
   request.mutable_record_bucket()->set_name(absl::Base64Escape(bytes));
   request.mutable_record_bucket()->set_settings_version(version + 1);
-  ZS_CO_TRY(co_await ranges_.send_request(request));
+  ZS_CO_TRY(co_await send_mutation(std::move(request)));
   ZS_CO_ASSIGN(const RecordValue stored, co_await read_value(name));
   if (stored.bytes == bytes) co_return {};
   co_return make_error(ErrorCode::kConflict, "record={} has version={}, expected {}", name, stored.version, version);

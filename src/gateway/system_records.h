@@ -12,6 +12,7 @@
 
 namespace zonestore {
 
+class Caller;
 class RangeClient;
 class TargetMonitor;
 
@@ -53,6 +54,13 @@ class SystemRecords final : public RecordStore {
   SystemRecords(NodeEnvironment environment, ClusterView& view, RangeClient& ranges, const TargetMonitor& targets)
       : environment_(environment), view_(view), ranges_(ranges), targets_(targets) {}
 
+  // Returns a copy whose mutations execute only while `caller` waits. See Incarnation.
+  SystemRecords bind_caller(const Caller& caller) const {
+    SystemRecords bound = *this;
+    bound.caller_ = &caller;
+    return bound;
+  }
+
   Task<Result<std::vector<std::string>>> list_records(std::string prefix) override;
   Task<Result<void>> add_record(std::string name) override;
   Task<Result<void>> add_records_to_reserve(std::set<std::string> names) override;
@@ -64,10 +72,13 @@ class SystemRecords final : public RecordStore {
   bool is_owned_locally() const override;
 
  private:
+  Task<Result<void>> send_mutation(pb::RangeRequest request);
+
   NodeEnvironment environment_;
   ClusterView& view_;
   RangeClient& ranges_;
   const TargetMonitor& targets_;
+  const Caller* caller_ = nullptr;
 };
 
 }  // namespace zonestore

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "events/webhook_reference.h"
+#include "protocol/state_token.h"
 #include "protocol/webhook_methods.h"
 
 namespace zonestore {
@@ -45,8 +46,8 @@ void WebhookRegistry::register_handlers(RpcDispatcher& dispatcher) {
                               [this](pb::AddWebhookRequest request) { return add_webhook(std::move(request)); });
   dispatcher.register_handler(
       kListWebhooks, [this](pb::ListWebhooksRequest request) { return answer_list_request(std::move(request)); });
-  dispatcher.register_handler(
-      kRemoveWebhook, [this](const pb::RemoveWebhookRequest& request) { return remove_webhook(request.name()); });
+  dispatcher.register_handler(kRemoveWebhook,
+                              [this](pb::RemoveWebhookRequest request) { return remove_webhook(std::move(request)); });
 }
 
 bool WebhookRegistry::encrypts_secrets() const {
@@ -97,10 +98,12 @@ Task<Result<WebhookRegistry::StoredList>> WebhookRegistry::read_list() {
   co_return stored;
 }
 
-Task<Result<void>> WebhookRegistry::modify_list(std::function<Result<void>(pb::WebhookList&)> modify) {
+Task<Result<void>> WebhookRegistry::modify_list(std::optional<uint64_t> state_token,
+                                                std::function<Result<void>(pb::WebhookList&)> modify) {
   while (true) {
     ZS_CO_ASSIGN(StoredList stored, co_await read_list());
     ZS_CO_TRY(modify(stored.list));
+    ZS_CO_TRY(check_state_token(state_token, stored.version + 1));
     std::string bytes = encode_list(std::move(stored.list));
     if (bytes.empty() && stored.bytes.empty()) co_return {};
     Result<void> result = co_await records_.replace_value(kRecordName, stored.version, std::move(bytes));
@@ -114,7 +117,8 @@ Task<Result<pb::WebhookList>> WebhookRegistry::list_webhooks() {
 }
 
 Task<Result<pb::WebhookList>> WebhookRegistry::answer_list_request(pb::ListWebhooksRequest request) {
-  if (request.encrypts_secrets()) ZS_CO_TRY(co_await modify_list([](pb::WebhookList&) { return Result<void>(); }));
+  if (request.encrypts_secrets())
+    ZS_CO_TRY(co_await modify_list(/*state_token=*/{}, [](pb::WebhookList&) { return Result<void>(); }));
   co_return co_await list_webhooks();
 }
 
@@ -139,7 +143,7 @@ Task<Result<pb::Webhook>> WebhookRegistry::add_webhook(pb::AddWebhookRequest req
     *existing = added;
     return {};
   };
-  ZS_CO_TRY(co_await modify_list([&](pb::WebhookList& list) -> Result<void> {
+  ZS_CO_TRY(co_await modify_list(find_state_token(request), [&](pb::WebhookList& list) -> Result<void> {
     ZS_TRY(put_webhook(list));
     const size_t size = compute_max_stored_size(list);
     if (size <= kMaxListBytes) return {};
@@ -150,7 +154,8 @@ Task<Result<pb::Webhook>> WebhookRegistry::add_webhook(pb::AddWebhookRequest req
   co_return added;
 }
 
-Task<Result<pb::RemoveWebhookResponse>> WebhookRegistry::remove_webhook(std::string name) {
+Task<Result<pb::RemoveWebhookResponse>> WebhookRegistry::remove_webhook(pb::RemoveWebhookRequest request) {
+  const std::string& name = request.name();
   ZS_CO_ASSIGN(const BucketCatalog::BucketList buckets, co_await catalog_.load_all_buckets());
   for (const BucketCatalog::BucketPointer& bucket : buckets) {
     const auto names_webhook = [&](const auto& rule) { return get_webhook_name(rule.webhook()) == name; };
@@ -159,7 +164,7 @@ Task<Result<pb::RemoveWebhookResponse>> WebhookRegistry::remove_webhook(std::str
                          "bucket={} sends events to webhook={}; change its notification configuration first",
                          bucket->name(), name);
   }
-  ZS_CO_TRY(co_await modify_list([&](pb::WebhookList& list) -> Result<void> {
+  ZS_CO_TRY(co_await modify_list(find_state_token(request), [&](pb::WebhookList& list) -> Result<void> {
     auto& webhooks = *list.mutable_webhooks();
     const auto existing = std::ranges::find(webhooks, name, &pb::Webhook::name);
     if (existing != webhooks.end()) webhooks.erase(existing);

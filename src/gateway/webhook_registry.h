@@ -44,7 +44,7 @@ class WebhookRegistry {
   // Requires: the caller has validated the webhook. Errors: kAlreadyExists, kTooLarge.
   Task<Result<pb::Webhook>> add_webhook(pb::AddWebhookRequest request);
   // Succeeds for a missing webhook. Errors: kPermissionDenied if a bucket's rule names it.
-  Task<Result<pb::RemoveWebhookResponse>> remove_webhook(std::string name);
+  Task<Result<pb::RemoveWebhookResponse>> remove_webhook(pb::RemoveWebhookRequest request);
 
  private:
   struct StoredList {
@@ -59,7 +59,8 @@ class WebhookRegistry {
   size_t compute_max_stored_size(const pb::WebhookList& list) const;
   std::string encode_list(pb::WebhookList list) const;
   Task<Result<StoredList>> read_list();
-  Task<Result<void>> modify_list(std::function<Result<void>(pb::WebhookList&)> modify);
+  Task<Result<void>> modify_list(std::optional<uint64_t> state_token,
+                                 std::function<Result<void>(pb::WebhookList&)> modify);
 
   RecordStore& records_;
   BucketCatalog& catalog_;

@@ -36,6 +36,8 @@ class HttpExchange : public HttpBodyReader {
   virtual bool is_backlogged() const = 0;
   // When the request's first byte arrived, at the earliest. See HttpServer::backdate_input().
   virtual TimePoint get_arrival_time() const = 0;
+  // When the last byte of the request's head was read.
+  virtual TimePoint get_head_end_time() const { return get_arrival_time(); }
   // Whether the client has closed or half-closed the connection. It is false between the first read_body() and the end
   // of the body, so that read_body() reports a truncation: a handler that reads a body must finish it before it
   // commits.

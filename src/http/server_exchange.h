@@ -43,6 +43,7 @@ class ServerExchange final : public HttpExchange {
   std::string_view get_peer_address() const override { return connection_.peer_address; }
   bool is_backlogged() const override { return is_backlogged_; }
   TimePoint get_arrival_time() const override { return connection_.request_arrival_time; }
+  TimePoint get_head_end_time() const override { return head_end_time_; }
   bool is_abandoned() const override;
   HttpConnectionInfo get_connection() const override { return connection_.info; }
   void record_clock_lead(Duration lead) override {
@@ -84,6 +85,7 @@ class ServerExchange final : public HttpExchange {
   Duration write_timeout_ = context_.options.stall_timeout;
   MessageReader& reader_;
   const HttpHead request_;
+  const TimePoint head_end_time_ = context_.loop.get_time();
   const bool is_backlogged_ = context_.backlog_probe.observe_request();
   bool has_started_reading_ = false;
   bool is_continue_expected_ = false;

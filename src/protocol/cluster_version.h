@@ -37,6 +37,7 @@ enum class Feature : uint8_t {
   kRetainedReplicas,
   kChangeGenerations,
   kCopyRecords,
+  kRequestStartTimes,
 };
 
 constexpr uint32_t get_required_version(Feature feature) {
@@ -64,6 +65,7 @@ constexpr uint32_t get_required_version(Feature feature) {
     case Feature::kBufferedPieces:
     case Feature::kRetainedReplicas:
     case Feature::kChangeGenerations:
+    case Feature::kRequestStartTimes:
       return 3;
   }
 }

@@ -13,6 +13,8 @@ using WireFormat = google::protobuf::internal::WireFormatLite;
 
 constexpr uint64_t kAssignsEtag = 1;
 constexpr uint64_t kAssignsGeneration = 2;
+constexpr int kStartLagShift = 4;  // It shares the varint of the flags.
+static_assert((kMarkLifetimeMs / kStartLagUnitMs) << kStartLagShift < 1 << 21);
 constexpr size_t kFieldCount = 11;
 
 // The other times are usually within seconds of the change, so they take one byte. 0 stays 0.
@@ -35,7 +37,8 @@ uint64_t take_field(std::string_view& bytes) {
 EncodedMark encode_mark(const KeyMark& mark) {
   const std::array<uint64_t, kFieldCount> fields = {
       static_cast<uint64_t>(mark.changed_ms),
-      (mark.assigns_etag ? kAssignsEtag : 0) | (mark.assigns_generation ? kAssignsGeneration : 0),
+      (mark.assigns_etag ? kAssignsEtag : 0) | (mark.assigns_generation ? kAssignsGeneration : 0) |
+          (uint64_t{mark.start_lag_ms / kStartLagUnitMs} << kStartLagShift),
       mark.connection_id & kConnectionIdMask,
       mark.request_number,
       encode_time(mark.signed_s, mark.changed_ms),
@@ -47,7 +50,7 @@ EncodedMark encode_mark(const KeyMark& mark) {
       mark.md5_filter};
   size_t field_count = kFieldCount;
   while (field_count > 1 && fields[field_count - 1] == 0) --field_count;
-  // Two fields of 10 bytes, eight of 5 and the flags fit in EncodedMark.
+  // Two fields of 10 bytes, eight of 5 and the flags of 3 fit in EncodedMark.
   std::array<char, sizeof(EncodedMark)> bytes{};
   WireWriter writer(bytes.data());
   for (size_t index = 0; index < field_count; ++index) writer.write_varint(fields[index]);
@@ -59,6 +62,7 @@ KeyMark decode_mark(std::string_view bytes) {
   const uint64_t flags = take_field(bytes);
   mark.assigns_etag = (flags & kAssignsEtag) != 0;
   mark.assigns_generation = (flags & kAssignsGeneration) != 0;
+  mark.start_lag_ms = static_cast<uint32_t>(flags >> kStartLagShift) * kStartLagUnitMs;
   mark.connection_id = take_field(bytes);
   mark.request_number = static_cast<uint32_t>(take_field(bytes));
   mark.signed_s = decode_time(take_field(bytes), mark.changed_ms);

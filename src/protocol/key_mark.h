@@ -12,12 +12,15 @@ namespace zonestore {
 
 // A signature is valid for 15 minutes on a clock that may be 15 minutes ahead, so no signed request is older.
 inline constexpr int64_t kMarkLifetimeMs = std::chrono::milliseconds(std::chrono::minutes(30)).count();
+inline constexpr uint32_t kStartLagUnitMs = 100;
 // Two given connections have equal ids with a probability of 3e-11.
 inline constexpr uint64_t kConnectionIdMask = (uint64_t{1} << 35) - 1;
 
 // Times are Unix times. A field that is 0 is unknown, or the event has not occurred within kMarkLifetimeMs.
 struct KeyMark {
   bool operator==(const KeyMark&) const = default;
+  // No request that has changed the key began later.
+  int64_t get_latest_start_ms() const { return changed_ms - start_lag_ms; }
 
   int64_t changed_ms = 0;  // Each change of the key increases it.
   uint64_t connection_id = 0;
@@ -29,6 +32,7 @@ struct KeyMark {
   uint32_t md5_entry_s = 0;     // When a request with If-Match last did that. See range/etag_history.h.
   uint32_t md5_filter_s = 0;    // When `md5_filter` last grew.
   uint64_t md5_filter = 0;
+  uint32_t start_lag_ms = 0;        // A multiple of kStartLagUnitMs, up to kMarkLifetimeMs.
   bool assigns_etag = false;        // The change was an upload, or an append of at least one byte.
   bool assigns_generation = false;  // The change created, replaced or deleted the object.
 };

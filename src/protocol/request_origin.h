@@ -24,12 +24,13 @@ struct RequestOrigin {
   uint32_t bucket_created_s = 0;  // 0 unless a deleted bucket had the same name.
   bool is_presigned = false;
   bool is_prompt = false;        // It followed that response so soon that its client cannot have timed out.
-  bool appears_delayed = false;  // Its signature is not current, or its body was slow.
+  bool appears_delayed = false;  // Its signature is not current, or its head or body was slow.
   // The owner may refuse a write that has queued for get_queue_delay_limit(). Otherwise the gateway holds it, because
   // it has few requests, the write has waited for a failover, or its body is partly staged.
   bool may_be_shed = false;
   WriteSource write_source = WriteSource::kClientBody;
-  std::array<char, 3> reserved{};
+  bool has_url_age = false;  // `response_age_ms` is that of the signing time of its presigned URL instead.
+  std::array<char, 2> reserved{};
 };
 
 }  // namespace zonestore

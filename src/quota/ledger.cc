@@ -76,6 +76,13 @@ void QuotaLedger::record_change(const std::string& index_prefix) {
   if (changed_prefixes_.size() > kMaxChangeCount) changed_prefixes_.pop_front();
 }
 
+bool QuotaLedger::may_have_changed_since(std::string_view index_prefix, uint64_t rules_version) const {
+  const uint64_t change_count = rules_version_ - rules_version;
+  if (change_count > changed_prefixes_.size()) return true;
+  const auto first_change = changed_prefixes_.end() - static_cast<ptrdiff_t>(change_count);
+  return std::find(first_change, changed_prefixes_.end(), index_prefix) != changed_prefixes_.end();
+}
+
 pb::QuotaUpdate QuotaLedger::answer_report(const pb::QuotaReport& report) {
   pb::QuotaUpdate update;
   for (const pb::QuotaReport::Charge& charge : report.charges()) {

@@ -56,6 +56,10 @@ class QuotaLedger {
   void set_quota(const std::string& index_prefix, uint64_t max_bytes);
   void remove_quota(const std::string& index_prefix);
 
+  // It is never 0, and another ledger has other versions.
+  uint64_t get_rules_version() const { return rules_version_; }
+  bool may_have_changed_since(std::string_view index_prefix, uint64_t rules_version) const;
+
   pb::QuotaUpdate answer_report(const pb::QuotaReport& report);
 
  private:

@@ -4,6 +4,8 @@
 #include "policy/etag.h"
 #include "protocol/generation.h"
 #include "protocol/object_attributes.h"
+#include "protocol/state_token.h"
+#include "range/discarded_parts.h"
 #include "range/etag_history.h"
 #include "range/key_generation.h"
 
@@ -11,9 +13,6 @@ namespace zonestore {
 namespace {
 
 using Request = LateRequestGuard::Request;
-
-// A mark whose owner has a clock that is far ahead would delay its key, or its range, for that long.
-constexpr int64_t kMaxClockLeadMs = 60'000;
 
 enum class Change : uint8_t {
   kNone,
@@ -55,6 +54,12 @@ Change classify_change(const RangeCall& call, const MutationPlan& plan) {
     return is_bookkeeping ? Change::kBookkeeping : Change::kAttributes;
   }
   return call.write_response->is_possible_retry ? Change::kRepeatedAppend : Change::kAppend;
+}
+
+// The other changes can undo nothing.
+bool is_checked(Change change) {
+  return change == Change::kAppend || change == Change::kAttributes || change == Change::kCreation ||
+         change == Change::kDeletion;
 }
 
 // Neither a late PUT nor a late DELETE may follow a success that happened to change nothing: a DELETE of a missing key,
@@ -128,6 +133,28 @@ void record_replacement(const Request& request, const KeyState& state, KeyMark& 
     record_former_md5(md5.view(), !get_conditions(request.call, storage).if_match().empty(), mark, record);
 }
 
+// False for the cluster's own requests, and at cluster version 1.
+bool has_client(const RequestOrigin& origin) { return origin.signed_s != 0 || origin.is_presigned; }
+
+// It is equal for the attempts of one call. The source of a copy may change between them.
+uint64_t hash_call(const RangeCall& call) {
+  std::array<uint64_t, 6> fields = {call.origin.credential_hash};
+  if (const WriteRequest* write = call.write; write == nullptr) {
+    fields[1] = call.request->operation_case();
+    fields[2] = KeyHash()(call.request->set_tags().SerializeAsString()) + (call.request->set_legal_hold() ? 1 : 0);
+    fields[3] = call.request->complete_multipart().multipart_id() + call.request->abort_upload().id().version();
+  } else {
+    fields[2] = write->is_append ? write->append_offset + 1 : 0;
+    fields[3] = write->multipart_id == 0 ? 0 : write->multipart_id + write->part_number;
+    if (call.origin.write_source != WriteSource::kCopy) {
+      const std::span<const uint32_t> crcs = write->get_chunk_crc32cs();
+      fields[4] = XXH3_64bits_withSeed(crcs.data(), crcs.size_bytes(), write->body_offset);
+      fields[5] = KeyHash()(write->digests.md5.view());
+    }
+  }
+  return XXH3_64bits_withSeed(fields.data(), sizeof(fields), KeyHash()(call.get_key()));
+}
+
 // Returns the origin with durations that end at `now`.
 RequestOrigin get_aged_origin(const Request& request, TimePoint now) {
   RequestOrigin origin = request.call.origin;
@@ -139,17 +166,17 @@ RequestOrigin get_aged_origin(const Request& request, TimePoint now) {
 
 }  // namespace
 
-int64_t LateRequestGuard::get_time_ms() const {
-  const int64_t reference_ms = runtime_.reference_time.get_upper_bound_ms(0, runtime_.get_time());
-  const int64_t time_ms = runtime_.get_max_unix_time_ms();
-  return reference_ms == 0 ? time_ms : std::min(time_ms, reference_ms + kMaxClockLeadMs);
+bool LateRequestGuard::needs_part_check(const RangeCall& call, Duration queue_time) {
+  const RequestOrigin& origin = call.origin;
+  return changes_multipart_upload(call) && has_client(origin) &&
+         (origin.appears_delayed || origin.head_age_ms + (queue_time / 1ms) > kMinOvertakingLeadMs);
 }
 
 LateRequestGuard::LastChange LateRequestGuard::find_last_change(const Request& request, const KeyState& state) const {
   const int64_t now_ms = runtime_.get_min_unix_time_ms();
   const KeyMark& own_mark = request.uncommitted_put != nullptr ? request.uncommitted_put->mark : state.mark;
   if (own_mark.changed_ms > state.range_mark_ms && is_within_mark_lifetime(own_mark.changed_ms, now_ms))
-    return {.mark = own_mark, .causes_wait = true, .causes_refusal = true};
+    return {.mark = own_mark, .causes_wait = true, .causes_refusal = true, .is_exact = true};
 
   const RequestOrigin& origin = request.call.origin;
   // A presigned request may be older than any mark.
@@ -161,7 +188,7 @@ LateRequestGuard::LastChange LateRequestGuard::find_last_change(const Request& r
     return true;
   };
   if (substitute_mark(state.range_mark_ms)) last.causes_wait = last.causes_refusal = true;
-  if (substitute_mark(has_marks(request) ? request.cluster_version.finalization_time_ms : get_time_ms())) {
+  if (substitute_mark(has_marks(request) ? request.cluster_version.finalization_time_ms : get_mark_time_ms(runtime_))) {
     last.causes_wait |= origin.appears_delayed || request.uncommitted_put != nullptr ||
                         unmarked_changes_.may_have_changed_recently(request.call.get_key(), state, now_ms);
   }
@@ -175,8 +202,9 @@ LateRequestGuard::LastChange LateRequestGuard::find_last_change(const Request& r
 }
 
 Result<void> LateRequestGuard::check_plan(const Request& request, MutationPlan& plan, Result<void> status) {
-  if (!plan.key_state || has_error(status, ErrorCode::kUnavailable)) return status;
   const RangeCall& call = request.call;
+  if (!plan.key_state) return status ? check_part_order(request) : status;
+  if (has_error(status, ErrorCode::kUnavailable)) return status;
   std::optional<pb::WriteConditions> storage;
   const pb::WriteConditions& conditions = get_conditions(call, storage);
   if (has_marks(request)) {
@@ -195,44 +223,93 @@ Result<void> LateRequestGuard::check_plan(const Request& request, MutationPlan& 
     return make_error(ErrorCode::kNotOwner, "the range has not yet learned of the upgrade's finalization");
   }
   ZS_TRY(std::move(status));
-  ZS_TRY(check_order(request, plan, conditions));
+  ZS_TRY(check_part_order(request));
+  ZS_TRY(check_object_order(request, plan, conditions));
   if (!has_marks(request) && is_undated(call, classify_change(call, plan)))
     unmarked_changes_.record_undated_change(call.get_key(), runtime_.get_max_unix_time_ms());
   return {};
 }
 
-Result<void> LateRequestGuard::check_order(const Request& request, const MutationPlan& plan,
-                                           const pb::WriteConditions& conditions) {
+Result<void> LateRequestGuard::check_object_order(const Request& request, const MutationPlan& plan,
+                                                  const pb::WriteConditions& conditions) {
   const RangeCall& call = request.call;
   const Change change = classify_change(call, plan);
-  if (change == Change::kNone || change == Change::kBookkeeping || change == Change::kDeletionOfMissingKey ||
-      change == Change::kRepeatedAppend)
-    return {};
+  if (!is_checked(change)) return {};
   const KeyState& state = *plan.key_state;
-  const LastChange last = find_last_change(request, state);
-  bool is_proven = call.origin.is_prompt || follows_on_connection(call.origin, last.mark) ||
-                   (last.is_in_queue_times && follows_queued_mutations(request));
-  if (!is_proven) {
-    ZS_ASSIGN(is_proven, names_last_change(request, conditions, state, last.mark));
-  }
-  const bool may_undo =
-      change != Change::kAppend || (has_legal_hold(call.write->attributes) && !has_legal_hold(state.attributes));
+  LastChange last = find_last_change(request, state);
+  if (call.request != nullptr && call.request->restore_kept().has_state_token())
+    return check_restore_token(request, last.mark);
+  Risk risk{.may_undo = change != Change::kAppend ||
+                        (has_legal_hold(call.write->attributes) && !has_legal_hold(state.attributes)),
+            .matches_deleted_trip = plan.matches_deleted_trip && !conditions.has_if_generation()};
   // An append that names a generation is meant for that object. Another may be meant for one that was replaced,
   // or have been sent to create the key before an empty PUT did.
-  const bool may_join_successor = !may_undo && !conditions.has_if_generation() &&
-                                  (last.mark.replaced_s != 0 || call.write->append_offset == 0) &&
-                                  call.origin.appears_delayed;
+  risk.may_join_successor = !risk.may_undo && !conditions.has_if_generation() &&
+                            (last.mark.replaced_s != 0 || call.write->append_offset == 0);
+  if (!follows_change(request, last) || is_overtaken_by(request, last)) {
+    ZS_ASSIGN(last.is_named, names_last_change(request, conditions, state, last.mark));
+  }
+  return check_order(request, last, risk);
+}
 
-  const bool needs_retry =
-      (plan.matches_deleted_trip && !conditions.has_if_generation()) ||
-      (may_undo && !is_proven && last.causes_refusal &&
-       !has_timely_signature(get_aged_origin(request, runtime_.get_time()), last.mark, get_time_ms()));
-  if (needs_retry && !admit_retry(request, /*may_be_slow=*/!plan.matches_deleted_trip)) {
+// Parts have no marks, so their dates stand in.
+Result<void> LateRequestGuard::check_part_order(const Request& request) {
+  if (!needs_part_check(request.call, runtime_.get_time() - request.arrival_time)) return {};
+  ZS_ASSIGN(const int64_t created_ms, find_discarded_part_time_ms(request.index, request.call));
+  if (created_ms == 0) return {};
+  const int64_t lead_ms = runtime_.get_max_unix_time_ms() - get_start_time_ms(runtime_, request.cluster_version);
+  return check_order(request,
+                     {.mark = {.changed_ms = created_ms - lead_ms},
+                      .causes_wait = request.call.origin.appears_delayed,
+                      .causes_refusal = is_within_mark_lifetime(created_ms, runtime_.get_min_unix_time_ms()),
+                      .is_exact = true},
+                     {.may_undo = true});
+}
+
+// The token of a restore is the time at which its command last got an answer.
+Result<void> LateRequestGuard::check_restore_token(const Request& request, const KeyMark& mark) const {
+  const int64_t now_ms = get_start_time_ms(runtime_, request.cluster_version);
+  const auto token_ms = static_cast<int64_t>(request.call.request->restore_kept().state_token() & INT64_MAX);
+  if (is_within_mark_lifetime(token_ms, now_ms) && !is_overtaken(mark, now_ms - token_ms, now_ms)) return {};
+  return make_state_token_error(now_ms);
+}
+
+bool LateRequestGuard::follows_change(const Request& request, const LastChange& last) const {
+  const RequestOrigin& origin = request.call.origin;
+  if (origin.has_url_age) {
+    const int64_t url_age_ms = origin.response_age_ms + ((runtime_.get_time() - request.arrival_time) / 1ms);
+    if (!is_overtaken(last.mark, url_age_ms, get_start_time_ms(runtime_, request.cluster_version))) return true;
+  }
+  return last.is_named || origin.is_prompt || follows_on_connection(origin, last.mark) ||
+         (last.is_in_queue_times && follows_queued_mutations(request));
+}
+
+bool LateRequestGuard::is_overtaken_by(const Request& request, const LastChange& last) const {
+  const uint32_t head_age_ms = get_aged_origin(request, runtime_.get_time()).head_age_ms;
+  return head_age_ms > kMinOvertakingLeadMs && has_client(request.call.origin) && last.causes_refusal &&
+         !last.is_named && is_overtaken(last.mark, head_age_ms, get_start_time_ms(runtime_, request.cluster_version));
+}
+
+Result<void> LateRequestGuard::check_order(const Request& request, const LastChange& last, const Risk& risk) {
+  const RequestOrigin origin = get_aged_origin(request, runtime_.get_time());
+  const bool is_proven = follows_change(request, last);
+  const bool is_request_overtaken = (risk.may_undo || risk.may_join_successor) && is_overtaken_by(request, last);
+  const bool needs_retry = risk.matches_deleted_trip || is_request_overtaken ||
+                           (risk.may_undo && !is_proven && last.causes_refusal &&
+                            !has_timely_signature(origin, last.mark, get_mark_time_ms(runtime_)));
+  // A retry shows only that its client waited until the retry's first byte. But a substitute, or a mark without
+  // start times, advances although nothing has overtaken the request, and could refuse every attempt of a long upload.
+  const bool accepts_retry = !is_request_overtaken || !last.is_exact ||
+                             !is_feature_enabled(request.cluster_version, Feature::kRequestStartTimes);
+  if (needs_retry && (!admit_retry(request, /*may_be_slow=*/!risk.matches_deleted_trip) || !accepts_retry)) {
     ZS_PROBE("write.late_request_refused");
-    return make_error(ErrorCode::kPossiblyLate, "the request may have been sent before a change of its key");
+    return make_error(ErrorCode::kPossiblyLate, "{}",
+                      is_request_overtaken ? "a later request changed the key while this one was in progress"
+                                           : "the request may have been sent before a change of its key");
   }
   // What looks like a retry may be a second attempt that was delayed as much as the first.
-  const bool needs_wait = needs_retry || (!is_proven && last.causes_wait && (may_undo || may_join_successor));
+  const bool needs_wait = needs_retry || (!is_proven && last.causes_wait &&
+                                          (risk.may_undo || (risk.may_join_successor && origin.appears_delayed)));
   if (!needs_wait || request.sender == nullptr || !request.sender->may_be_abandoned()) return {};
   ZS_PROBE("write.close_awaited");
   return make_error(ErrorCode::kRecentlyChanged, "the key may have changed after the client gave up");
@@ -241,17 +318,15 @@ Result<void> LateRequestGuard::check_order(const Request& request, const Mutatio
 bool LateRequestGuard::admit_retry(const Request& request, bool may_be_slow) {
   const RangeCall& call = request.call;
   const TimePoint time = request.arrival_time;
-  uint64_t call_hash = KeyHash()(call.get_key());
   if (const RequestOrigin& origin = call.origin; origin.signed_s != 0) {
     return refusals_.admit_retry(
-        call_hash, {origin.signed_s, time - (origin.head_age_ms * 1ms), time - (origin.end_age_ms * 1ms), time},
+        hash_call(call), {origin.signed_s, time - (origin.head_age_ms * 1ms), time - (origin.end_age_ms * 1ms), time},
         may_be_slow);
   }
   // At cluster version 1 a request has no origin, and an append has these fields instead.
   if (call.write == nullptr || call.write->invocation_hash == 0) return false;
-  call_hash ^= call.write->invocation_hash;
-  return refusals_.admit_retry(call_hash, {call.write->signed_s, time - (call.write->transfer_ms * 1ms), time, time},
-                               may_be_slow);
+  return refusals_.admit_retry(KeyHash()(call.get_key()) ^ call.write->invocation_hash,
+                               {call.write->signed_s, time - (call.write->transfer_ms * 1ms), time, time}, may_be_slow);
 }
 
 KeyMark LateRequestGuard::add_mark(const Request& request, MutationPlan& plan) {
@@ -270,8 +345,13 @@ KeyMark LateRequestGuard::add_mark(const Request& request, MutationPlan& plan) {
     return state.mark;
   }
 
-  const KeyMark previous = find_last_change(request, state).mark;
-  KeyMark mark = advance_mark(previous, get_aged_origin(request, runtime_.get_time()), get_time_ms());
+  const LastChange last = find_last_change(request, state);
+  KeyMark mark =
+      advance_mark(last.mark, get_aged_origin(request, runtime_.get_time()), runtime_, request.cluster_version);
+  // This request may be older than the previous change, and so may the next one of its connection.
+  if ((change == Change::kAppend || !is_checked(change)) && call.origin.appears_delayed && last.is_exact &&
+      !follows_change(request, last))
+    mark.connection_id = 0;
   // Nothing has checked its signature, which therefore shows no clock.
   if (change == Change::kRepeatedAppend) {
     mark.signed_s = 0;

@@ -25,10 +25,13 @@ class LateRequestGuard {
 
   explicit LateRequestGuard(Runtime& runtime) : runtime_(runtime) {}
 
+  // Whether check_plan() compares the request with the parts of its upload, which must therefore all have committed.
+  static bool needs_part_check(const RangeCall& call, Duration queue_time);
+
   // `status` is the result of plan_mutation(). Sets the generation that the call reports if it has no effect. Adds
   // the record that a DELETE of a missing key, or a repeated append, needs for its mark.
   // Errors: those of `status` and of a lookup; kPreconditionFailed; kPossiblyLate; kRecentlyChanged if it must wait for
-  // the close.
+  // the close; those of make_state_token_error().
   Result<void> check_plan(const Request& request, MutationPlan& plan, Result<void> status);
   // Call it immediately before the plan's records are submitted. Returns the key's new mark, and sets its new
   // generation.
@@ -40,12 +43,27 @@ class LateRequestGuard {
     KeyMark mark;
     bool causes_wait = false;
     bool causes_refusal = false;
+    bool is_exact = false;  // It is no substitute.
     bool is_in_queue_times = true;
+    bool is_named = false;  // By a condition of the request.
   };
 
-  int64_t get_time_ms() const;
+  // The harm that a request would do if it were late.
+  struct Risk {
+    bool may_undo = false;
+    bool may_join_successor = false;
+    bool matches_deleted_trip = false;
+  };
+
+  // Whether the request was sent after the change, or too recently to be late.
+  bool follows_change(const Request& request, const LastChange& last) const;
+  bool is_overtaken_by(const Request& request, const LastChange& last) const;
   LastChange find_last_change(const Request& request, const KeyState& state) const;
-  Result<void> check_order(const Request& request, const MutationPlan& plan, const pb::WriteConditions& conditions);
+  Result<void> check_object_order(const Request& request, const MutationPlan& plan,
+                                  const pb::WriteConditions& conditions);
+  Result<void> check_part_order(const Request& request);
+  Result<void> check_restore_token(const Request& request, const KeyMark& mark) const;
+  Result<void> check_order(const Request& request, const LastChange& last, const Risk& risk);
   bool admit_retry(const Request& request, bool may_be_slow);
 
   Runtime& runtime_;

@@ -91,6 +91,11 @@ class Stream {
   virtual void backdate_input(TimePoint time) = 0;
   // Whether the peer's end of stream or reset has arrived, even if unread bytes precede it.
   virtual bool has_peer_closed() const = 0;
+  // Like has_peer_closed(), but also finds TLS's close_notify, for which it reads ahead. No bytes are lost.
+  // Requires: no read is in progress.
+  virtual bool poll_for_close() { return has_peer_closed(); }
+  // Lets the next try_read() succeed although the stream has read its share of the loop's iteration.
+  virtual void restart_read_burst() {}
 
   // An overloaded event loop then serves this stream in every iteration. For connections within the cluster, so that a
   // backlog of clients delays neither heartbeats nor requests in progress. Call it at most once.

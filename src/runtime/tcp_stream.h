@@ -36,6 +36,7 @@ class TcpStream final : public Stream {
   TimePoint get_arrival_time() const override { return arrival_time_; }
   void backdate_input(TimePoint time) override;
   bool has_peer_closed() const override;
+  void restart_read_burst() override { read_burst_bytes_ = 0; }
 
  private:
   Task<Result<void>> write_bytes(BufferChain bytes, Duration stall_timeout, bool by_reference);

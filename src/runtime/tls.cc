@@ -26,6 +26,8 @@ constexpr size_t kMaxCiphertextBatchBytes = size_t{256} << 10;
 // A stream yields after this many of OpenSSL's reads, which are two for each record. Tiny records cost far more than
 // the transport's limit on bytes allows for.
 constexpr size_t kMaxBurstReadCount = 512;
+// poll_for_close() finds no alert behind more bytes of pipelined requests.
+constexpr size_t kMaxReadAheadBytes = size_t{64} << 10;
 // Handshake messages and alerts fit in the socket buffer unless the peer has stopped reading.
 constexpr Duration kControlWriteTimeout = 2s;
 
@@ -148,16 +150,20 @@ class TlsStream final : public Stream {
   }
 
   bool try_read(TimePoint deadline, Result<Buffer>& result) override {
-    while (true) {
-      result = decrypt_input();
-      if (result && !result->empty()) bytes_since_plaintext_ = 0;
-      if (!result || !result->empty() || (SSL_get_shutdown(get_ssl()) & SSL_RECEIVED_SHUTDOWN) != 0) return true;
-      if (session_->remaining_read_count == 0 || !transport_->try_read(deadline, result)) return false;
-      // Many clients omit close_notify. HTTP and RPC framing detect truncation.
-      if (!result || result->empty()) return true;
-      bytes_since_plaintext_ += result->size();
-      session_->input.append(std::exchange(*result, {}));
+    if (read_ahead_.empty()) return try_decrypt(deadline, result);
+    result = std::exchange(read_ahead_, {}).flatten();
+    return true;
+  }
+
+  // asyncio sends the alert, and its FIN only after the peer's alert.
+  bool poll_for_close() override {
+    session_->remaining_read_count = kMaxBurstReadCount;
+    transport_->restart_read_burst();
+    for (Result<Buffer> bytes; read_ahead_.size() < kMaxReadAheadBytes && try_decrypt(TimePoint::max(), bytes);) {
+      if (!bytes || bytes->empty()) return true;
+      read_ahead_.append(Buffer::copy_from(bytes->view()));
     }
+    return has_received_close_notify() || has_peer_closed();
   }
 
   void notify_when_readable(Timer& timer, TimePoint deadline) override {
@@ -193,6 +199,21 @@ class TlsStream final : public Stream {
   }
 
  private:
+  bool has_received_close_notify() { return (SSL_get_shutdown(get_ssl()) & SSL_RECEIVED_SHUTDOWN) != 0; }
+
+  bool try_decrypt(TimePoint deadline, Result<Buffer>& result) {
+    while (true) {
+      result = decrypt_input();
+      if (result && !result->empty()) bytes_since_plaintext_ = 0;
+      if (!result || !result->empty() || has_received_close_notify()) return true;
+      if (session_->remaining_read_count == 0 || !transport_->try_read(deadline, result)) return false;
+      // Many clients omit close_notify. HTTP and RPC framing detect truncation.
+      if (!result || result->empty()) return true;
+      bytes_since_plaintext_ += result->size();
+      session_->input.append(std::exchange(*result, {}));
+    }
+  }
+
   // Returns an empty buffer if no complete record is buffered. An error is returned after the bytes that precede it.
   Result<Buffer> decrypt_input() {
     const std::span<char> space = get_receive_space();
@@ -219,6 +240,7 @@ class TlsStream final : public Stream {
   const uint64_t max_bytes_per_key_;
   uint64_t current_key_bytes_ = 0;
   size_t bytes_since_plaintext_ = 0;  // Of ciphertext.
+  BufferChain read_ahead_;            // Plaintext.
   Result<void> read_status_;
   const std::shared_ptr<TlsSession> session_;
 };

@@ -7,6 +7,7 @@
 #include "protocol/keys.h"
 #include "s3/limits.h"
 #include "s3/s3_request.h"
+#include "s3/user_agent.h"
 
 namespace zonestore {
 namespace {
@@ -51,11 +52,12 @@ RequestTiming::Arrival describe_arrival(const S3Request& request) {
   RequestTiming::Arrival arrival{.signed_s = request.authentication.signed_s,
                                  .is_presigned = request.authentication.is_presigned(),
                                  .head_time = exchange.get_arrival_time(),
-                                 .end_time = has_body ? runtime.get_time() : exchange.get_arrival_time(),
+                                 .end_time = has_body ? runtime.get_time() : exchange.get_head_end_time(),
                                  .buffering_time = get_buffering_time(request),
                                  .close_wait = request.context.config.close_wait};
   // ffmpeg exits after the last byte of its upload.
   arrival.may_close_early = arrival.is_presigned && request.operation_name == "PutObject";
+  arrival.always_closes_early = arrival.may_close_early && ignores_upload_response(request);
   // With equal waits, the writer that has just succeeded would win every contention for its key.
   if (request.find_header("if-match") || request.find_header("if-none-match") ||
       request.find_header(kIfGenerationHeader))

@@ -27,6 +27,8 @@ bool ignores_failed_precondition(const S3Request& request) {
 
 bool ignores_closed_connection(const S3Request& request) { return is_from_aws_s3_command(request); }
 
+bool ignores_upload_response(const S3Request& request) { return has_user_agent(request, "Lavf/"); }
+
 bool expects_size_of_etag(const S3Request& request) { return is_from_aws_s3_command(request); }
 
 bool accepts_earlier_etag(const S3Request& request, uint64_t start_offset) {

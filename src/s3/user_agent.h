@@ -19,6 +19,9 @@ bool ignores_failed_precondition(const S3Request& request);
 // The `aws s3` commands report success if every attempt of a transfer ends with a closed connection.
 bool ignores_closed_connection(const S3Request& request);
 
+// ffmpeg closes its connection after the last byte of an upload, and reports success.
+bool ignores_upload_response(const S3Request& request);
+
 // The last range of `aws s3 cp` is open-ended, but the checksum that it verifies is that of its If-Match. Other clients
 // may follow a trip with such a range.
 bool expects_size_of_etag(const S3Request& request);

@@ -4,11 +4,11 @@ import contextlib
 import hashlib
 import random
 import re
-import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import requests
 from support.faults import kill_nodes, list_names, start_nodes, wait_until_healthy
 from support.operations import SMALL_SHAPE, connect_client
 from support.process import wait_until
@@ -183,12 +183,16 @@ def test_late_part_does_not_replace_a_later_one(start_cluster):
     late_request = format_request(client, "PUT", target, body=random.randbytes(8))
     time.sleep(1.5)
     etag = client.send_request("PUT", f"/{BUCKET}/{target}", body=b"later").headers["ETag"]
-    with client.open_connection() as connection, expect_waits(cluster, 1):
-        connection.sendall(late_request)
-        connection.shutdown(socket.SHUT_WR)
-        assert read_response(connection).status == 503
-    parts = connect_client(cluster).list_parts(Bucket=BUCKET, Key="key", UploadId=upload_id)["Parts"]
-    assert [part["ETag"] for part in parts] == [etag]
+    with expect_waits(cluster, 1):
+        assert deliver_request(client, late_request) == 503
+    s3, upload = connect_client(cluster), {"Bucket": BUCKET, "Key": "key", "UploadId": upload_id}
+    assert [part["ETag"] for part in s3.list_parts(**upload)["Parts"]] == [etag]
+
+    # A presigned part shows no delay, so it waits for its close if it replaces one.
+    for part_number, wait_count in (1, 1), (2, 0):
+        url = s3.generate_presigned_url("upload_part", upload | {"PartNumber": part_number})
+        with expect_waits(cluster, wait_count):
+            assert requests.put(url, b"presigned", timeout=60).status_code == 200
 
 
 def test_fast_clock_hides_no_delay_on_a_connection_that_has_shown_it(start_cluster):

@@ -4,13 +4,14 @@ import contextlib
 import resource
 import socket
 import ssl
+import subprocess
 import time
 
 import pytest
-from support.faults import list_names, pause_nodes, wait_until_healthy
+from support.faults import list_names, pause_nodes, wait_until_healthy, wait_until_ranges_leave
 from support.operations import SMALL_SHAPE, connect_client
 from support.partitions import CLIENTS
-from support.process import wait_until
+from support.process import BINARY, wait_until
 from support.raw_http import RawClient, read_response
 from support.s3 import create_client, list_keys, read_object
 
@@ -136,6 +137,30 @@ def test_paused_gateway_refuses_earlier_mutations_over_tls(start_cluster):
         assert list_keys(connect_client(cluster), BUCKET) == []
         connection.sendall(request)
         assert receive_status(connection) == 200
+
+
+def test_paused_gateway_does_not_undo_a_later_command(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE)
+    s3 = connect_client(cluster, gateway_index=1)
+    s3.create_bucket(Bucket=BUCKET)
+    cluster.run_command("drain", "gateway-0")
+    wait_until_ranges_leave(cluster, "gateway-0")
+    cluster.run_command("undrain", "gateway-0")
+    wait_until_healthy(cluster)
+    command = ["bucket", "set", BUCKET, "--keep-deleted"]
+    cluster.run_command(*command, "1d")
+    with contextlib.ExitStack() as stack:
+        # The command calls gateway-0, which then waits for the owner.
+        with pause_nodes(cluster, ["gateway-1"]):
+            process = stack.enter_context(subprocess.Popen([BINARY, *command, "0s", "--dir", cluster.directory]))
+            time.sleep(0.3)
+            stack.enter_context(pause_nodes(cluster, ["gateway-0"]))
+        assert process.wait() == 0
+        cluster.run_command(*command, "7d")
+    time.sleep(INTERRUPTION_S)
+    s3.put_object(Bucket=BUCKET, Key="key")
+    s3.delete_object(Bucket=BUCKET, Key="key")
+    cluster.run_command("deleted", "restore", BUCKET, "key")
 
 
 def test_short_pause_refuses_mutations_whose_clients_timed_out(cluster, stack):

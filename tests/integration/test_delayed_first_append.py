@@ -65,7 +65,7 @@ def test_delayed_copies_do_not_recreate_the_trip(s3, bucket, send_append, size):
     assert list_keys(s3, bucket) == []
     assert send_append(0, chunk[: size // 2], age_s=70) == 503
     assert send_append(0, b"other bytes", age_s=10) == 503
-    assert send_append(0, chunk, age_s=8) == 200
+    retry_first_append(send_append, chunk, age_s=8)
 
 
 @pytest.mark.parametrize("successor", ["append", "put"])

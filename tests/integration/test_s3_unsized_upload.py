@@ -1,23 +1,28 @@
 """Uploads like those of `ffmpeg -method PUT`: presigned, chunked, and closed without reading the response."""
 
+import contextlib
 import random
 import socket
+import time
 from urllib.parse import urlsplit
 
 import pytest
 from support.full_cluster import connect_without_retries
 from support.process import wait_until
+from support.proxy import run_proxy
 from support.raw_http import read_response
-from support.s3 import KIB, MIB, expect_error, list_keys, read_object
+from support.s3 import KIB, MIB, create_client, expect_error, list_keys, read_object
+from support.signing_clock import use_signing_clock
 
 CHUNK_SIZE = 32 * KIB
 
 
-def start_upload(s3, bucket, content, is_complete=True):
+def start_upload(s3, bucket, content, is_complete=True, user_agent="other"):
     url = urlsplit(s3.generate_presigned_url("put_object", {"Bucket": bucket, "Key": "video"}))
     chunks = [content[offset : offset + CHUNK_SIZE] for offset in range(0, len(content), CHUNK_SIZE)]
     body = b"".join(b"%x\r\n%b\r\n" % (len(chunk), chunk) for chunk in chunks + [b""] * is_complete)
-    head = f"PUT {url.path}?{url.query} HTTP/1.1\r\nHost: {url.netloc}\r\nTransfer-Encoding: chunked\r\n\r\n"
+    head = f"PUT {url.path}?{url.query} HTTP/1.1\r\nHost: {url.netloc}\r\nTransfer-Encoding: chunked\r\n"
+    head += f"User-Agent: {user_agent}\r\n\r\n"
     connection = socket.create_connection((url.hostname, url.port), timeout=60)
     connection.sendall(head.encode() + body)
     return connection
@@ -67,3 +72,22 @@ def test_closed_upload_undoes_nothing(s3, bucket):
     s3.delete_object(Bucket=bucket, Key="video")
     assert upload_and_half_close(s3, bucket, b"late") == 503
     assert list_keys(s3, bucket) == []
+
+
+@pytest.mark.parametrize("proxy", [None, "haproxy", "nginx"])
+def test_ffmpeg_replaces_only_an_object_that_precedes_its_url(shared_cluster, s3, bucket, tmp_path, proxy):
+    with run_proxy(proxy, tmp_path, shared_cluster.endpoints) if proxy else contextlib.nullcontext() as url:
+        signer = create_client(url or shared_cluster.endpoints[0], shared_cluster.credentials)
+        s3.put_object(Bucket=bucket, Key="video", Body=b"earlier")
+        for clock_offset_s in -5, 60:
+            with use_signing_clock(lambda offset_s=clock_offset_s: time.time() + offset_s):
+                connection = start_upload(signer, bucket, b"late", user_agent="Lavf/61.7.100")
+            with connection:
+                assert read_response(connection).status == 503
+        assert read_object(s3, bucket, "video") == b"earlier"
+
+        time.sleep(1)  # A signing time has whole seconds.
+        with start_upload(signer, bucket, b"video", user_agent="Lavf/61.7.100") as connection:
+            if proxy != "haproxy":  # It drops a request whose close precedes its own connection to a gateway.
+                connection.shutdown(socket.SHUT_WR)
+            wait_until(lambda: read_object(s3, bucket, "video") == b"video", "the upload is stored", timeout_s=10)

@@ -18,6 +18,7 @@ using enum Verdict;
 struct Delivery {
   Duration clock_offset{};
   Duration delay{};
+  Duration head_age{};  // The part of `delay` that followed its first byte.
   bool is_presigned = false;
   bool has_awaited_close = false;
   uint64_t connection_id = 0;
@@ -61,6 +62,7 @@ struct Owner {
     return {.connection_id = delivery.connection_id,
             .request_number = delivery.request_number,
             .signed_s = delivery.is_presigned ? 0 : static_cast<uint32_t>(signed_s),
+            .head_age_ms = static_cast<uint32_t>(delivery.head_age / 1ms),
             .response_age_ms = delivery.response_age ? static_cast<uint32_t>(*delivery.response_age / 1ms)
                                                      : RequestOrigin::kUnknownAge,
             .bucket_created_s = delivery.bucket_created_s,
@@ -255,6 +257,52 @@ TEST_F(LateRequestGuardTest, WrongClockThatRetriesSlowlyPassesAtItsThirdAttempt)
   }
 }
 
+TEST_F(LateRequestGuardTest, OnlyTheSameRequestIsARetry) {
+  ASSERT_EQ(put_object("first"), kExecuted);
+  const Delivery late{.delay = 60s};
+  EXPECT_EQ(put_object("second", late), kRefused);
+  runtime.run_for(1500ms);
+  EXPECT_EQ(put_object("third", late), kRefused);
+  EXPECT_EQ(delete_object(late), kRefused);
+  EXPECT_EQ(put_object("second", late), kWaits);
+}
+
+TEST_F(LateRequestGuardTest, OvertakenRequestIsRefusedDespiteEveryEarlierProof) {
+  ASSERT_EQ(put_object("later", {.connection_id = 7}), kExecuted);
+  fail_over();
+  runtime.run_for(1s);
+  EXPECT_EQ(delete_object({.delay = 3s, .head_age = 3s, .is_presigned = true, .has_awaited_close = true}), kRefused);
+  EXPECT_EQ(delete_object({.delay = 3s, .head_age = 3s, .connection_id = 7, .request_number = 1}), kRefused);
+  EXPECT_EQ(delete_object({.delay = 1900ms, .head_age = 1900ms, .has_awaited_close = true}), kExecuted);
+}
+
+TEST_F(LateRequestGuardTest, RetryIsRefusedIfItIsOvertakenToo) {
+  const Delivery slow{.delay = 3s, .head_age = 3s, .has_awaited_close = true};
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    ASSERT_EQ(put_object("later", kAfterWait), kExecuted);
+    EXPECT_EQ(put_object("slow", slow), kRefused);
+    runtime.run_for(4500ms);
+  }
+  EXPECT_EQ(put_object("slow", slow), kExecuted);
+}
+
+TEST_F(LateRequestGuardTest, SlowWriterOvertakesNoneAndHidesNoEarlierOne) {
+  ASSERT_EQ(append_byte(), kExecuted);
+  ASSERT_EQ(append_byte({.head_age = 20s}), kExecuted);
+  EXPECT_EQ(delete_object({.delay = 10s, .head_age = 10s}), kRefused);
+
+  runtime.run_for(1min);
+  ASSERT_EQ(put_object("first", {.delay = 20s, .head_age = 20s, .has_awaited_close = true}), kExecuted);
+  fail_over();
+  EXPECT_EQ(put_object("second", {.delay = 20s, .head_age = 20s, .has_awaited_close = true}), kExecuted);
+}
+
+TEST_F(LateRequestGuardTest, LateAppendIsNoProofForTheNextRequestOfItsConnection) {
+  ASSERT_EQ(append_byte({.connection_id = 1}), kExecuted);
+  ASSERT_EQ(append_byte({.delay = 12s, .connection_id = 2}), kExecuted);
+  EXPECT_EQ(delete_object({.delay = 7s, .connection_id = 2, .request_number = 1}), kRefused);
+}
+
 TEST_F(LateRequestGuardTest, RepeatedAppendCountsAsAChange) {
   ASSERT_EQ(append_byte({.connection_id = 1}), kExecuted);
   ASSERT_EQ(append_byte({.connection_id = 1}), kExecuted);
@@ -406,6 +454,7 @@ TEST(KeyMarkTest, EncodingKeepsExtremeValues) {
                      .md5_entry_s = 7,
                      .md5_filter_s = 3U << 30,
                      .md5_filter = UINT64_MAX,
+                     .start_lag_ms = kMarkLifetimeMs,
                      .assigns_etag = true};
   const EncodedMark bytes = encode_mark(mark);
   EXPECT_EQ(decode_mark(bytes.view()), mark);

@@ -71,6 +71,19 @@ TEST_F(BucketChangeTest, StalledCreationDoesNotUndoALaterDeletion) {
   EXPECT_EQ(send_bucket_request(RequestKind::kRead), Outcome::kNotFound);
 }
 
+TEST_F(BucketChangeTest, SlowClockDoesNotDateARecreatedBucket) {
+  ASSERT_EQ(send_bucket_request(RequestKind::kPut), Outcome::kSucceeded);
+  const int64_t start_ms = get_gateway(/*is_owner=*/true).process.get_unix_time_ms();
+  ASSERT_EQ(send_bucket_request(RequestKind::kDelete), Outcome::kSucceeded);
+  Node& slow = get_gateway(/*is_owner=*/false);
+  slow.process.set_wall_clock_offset(-60s);
+  ASSERT_EQ(run_task(client.execute_bucket_request(kTemporaryBucket, RequestKind::kPut, {&slow})).outcome,
+            Outcome::kSucceeded);
+  const auto get_bucket = [](GatewayThread thread) { return thread.service.get_bucket(kTemporaryBucket); };
+  EXPECT_GE(run_task(cluster.call_gateway<std::shared_ptr<const pb::Bucket>>(get_bucket)).value()->created_ms(),
+            start_ms);
+}
+
 TEST_F(BucketChangeTest, StalledDeletionDoesNotFollowALaterCreation) {
   ASSERT_EQ(send_bucket_request(RequestKind::kPut), Outcome::kSucceeded);
   Node& stalled = stall_bucket_request(RequestKind::kDelete);
