@@ -13,7 +13,7 @@ Repair likewise no longer takes a gap in two restarted replicas for an uncommitt
 **Rejected.** Treating the drive as failed: two old replicas would still excuse it. A packaged path in a subdirectory protects only that configuration.
 
 **Cost.** If a drive is replaced while the other two targets of an open log segment also restart, as in a total power loss, its ranges need that
-command, which the status names. That [stopped ordinary replacements](one-replaced-drive-needs-operator.md), so two undamaged replicas now excuse the third after all.
+command, which the status names. That [stopped ordinary replacements](one-replaced-drive-needs-operator.md), so two undamaged replicas now excuse the third after a clean stop.
 
 **Open.** Two replaced drives beside a restarted third replica still need the command. The nodes see the same as in this bug, so a rule that serves them loses writes here.
 

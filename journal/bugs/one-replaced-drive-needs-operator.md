@@ -12,9 +12,19 @@ that return empty or old. The simulated operator acts only if two targets have l
 
 **Rejected.** Telling a late mount from a replacement: the nodes see the same. Answering that the drive has failed: repair would excuse two of them.
 
-**Open.** Two unnoticed rollbacks beside a late mount of the third replica lose writes, as in 0.2.0. The drives and etcd are then byte for byte those of one replacement after
-an earlier power loss, so no rule can serve that and wait here. Both rules were built. This one stays, because the loss takes three failed drives, which promise P1 does not cover,
-and the other stops an ordinary replacement. Once the disk is mounted, the status shows `writes_discarded`, and its records are not erased.
+**That fix lost writes.** Two unnoticed rollbacks beside a late mount of the third replica lost the last writes. The drives and etcd are then byte for byte those of one replacement after
+an earlier power loss, so no rule can serve that and wait here. 0.4.0 served both, because the loss takes three faults, and waiting stopped an ordinary replacement.
 
-**Tests.** `OneReplacedDriveIsNotAwaitedAfterARollbackAndAPowerLoss`, `CopyTest.RepairExcusesOneReplacedDriveButNotTwo`.
-`AwaitedTargetKnownIssueTest` is the expected failure.
+**Second fix.** The two cases are equal only after a crash. A target that stops on a signal now seals every replica, and then lists its boot in each superblock. Contents with that entry hold every record of that boot, whenever they were copied.
+From cluster version 3, recovery excuses a replaced drive only if one of the other two replicas has that evidence, or has not restarted. So a replacement during `cluster down` or a rolling restart needs no command, and a late mount is awaited.
+
+**Rejected.** A flag in the footer: a standby log segment has no zone, and recovery needs evidence for it too. The final write count in etcd: etcd may stop first.
+
+**Cost.** A drive that is replaced after a power loss needs the `declare-lost --drive` that the status shows. The simulated operator therefore runs it if one target has lost data and two others have had a fault.
+A stop takes one more superblock write, also on SIGINT.
+
+**What remains.** Version 2 keeps the rule of 0.4.0, and `AwaitedTargetKnownIssueTest` shows its loss. At any version, two replicas still excuse a drive that returns errors.
+Repair still excuses a replaced drive for a record that two restarted replicas lack although both have a later one.
+
+**Tests.** `DiskThatIsMountedLateIsAwaitedAfterTwoRollbacks`, `OneReplacedDriveIsNotAwaitedAfterARollbackAndAPlannedOutage`, `test_drive_that_is_replaced_during_a_planned_outage_is_not_awaited` and `CopyTest.RepairExcusesOneReplacedDriveButNotTwo`.
+`OneReplacedDriveIsNotAwaitedAfterARollbackAndAPowerLoss` required the loss, because its nodes see the same. `OneReplacedDriveNeedsOnlyItsDeclarationAfterARollbackAndAPowerLoss` replaces it.

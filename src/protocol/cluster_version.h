@@ -35,6 +35,7 @@ enum class Feature : uint8_t {
   kSmallAppendCounts,
   kBufferedPieces,
   kRetainedReplicas,
+  kCleanStops,
   kChangeGenerations,
   kCopyRecords,
   kRequestStartTimes,
@@ -64,6 +65,7 @@ constexpr uint32_t get_required_version(Feature feature) {
     case Feature::kSmallAppendCounts:
     case Feature::kBufferedPieces:
     case Feature::kRetainedReplicas:
+    case Feature::kCleanStops:
     case Feature::kChangeGenerations:
     case Feature::kRequestStartTimes:
       return 3;

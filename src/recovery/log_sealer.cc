@@ -101,7 +101,10 @@ Task<> LogSealer::seal_replica(SealedSegment* segment, int replica_index, uint64
     }
     const uint64_t detail = has_error(summary, ErrorCode::kUnavailable) ? summary.error().detail : 0;
     Absence& reported = reported_absences_[request.replica().drive_id()] = Absence::kSilent;
-    if (detail == kDriveFailedDetail || detail == kDriveReplacedDetail) reported = Absence::kFailed;
+    if (detail == kDriveFailedDetail) reported = Absence::kFailed;
+    // Without stored clean stops, every replacement of a drive during a planned outage would need an operator.
+    const bool has_clean_stops = is_feature_enabled(services_.view.get_cluster_version(), Feature::kCleanStops);
+    if (detail == kDriveReplacedDetail) reported = has_clean_stops ? Absence::kReplaced : Absence::kFailed;
     if (detail == kDriveGoneDetail) reported = Absence::kGone;
     update_absences(*segment);
     co_await services_.runtime.sleep_for(kRetryInterval);

@@ -9,6 +9,9 @@ WitnessStrength get_witness_strength(const SealedSegment& segment) {
   int undamaged_count = 0;
   int failed_count = 0;
   int gone_count = 0;
+  const bool has_clean_stop = std::ranges::any_of(segment.summaries, [](const auto& summary) {
+    return summary && is_intact(summary) && summary->stopped_cleanly();
+  });
   for (int index = 0; index < kReplicaCount; ++index) {
     const auto& summary = segment.summaries[index];
     if (summary ? summary->rolled_back() : segment.absences[index] == Absence::kGone) {
@@ -16,7 +19,8 @@ WitnessStrength get_witness_strength(const SealedSegment& segment) {
     } else if (summary) {
       ++reply_count;
       if (!summary->damaged()) ++undamaged_count;
-    } else if (segment.absences[index] == Absence::kFailed) {
+    } else if (segment.absences[index] == Absence::kFailed ||
+               (segment.absences[index] == Absence::kReplaced && has_clean_stop)) {
       ++failed_count;
     }
   }

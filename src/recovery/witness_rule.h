@@ -14,9 +14,10 @@ namespace zonestore {
 
 // Why a replica has no summary.
 enum class Absence : uint8_t {
-  kSilent,  // It may be booting, slow, partitioned or detached, none of which is a loss, however long it lasts.
-  kFailed,  // Its target answers that the drive returns errors, or was replaced. It may yet return.
-  kGone,    // etcd records its drive as stale, or an operator has declared it lost.
+  kSilent,    // It may be booting, slow, partitioned or detached, none of which is a loss, however long it lasts.
+  kFailed,    // Its target answers that the drive returns errors. It may yet return.
+  kReplaced,  // Its target has an empty drive instead, as it does if the disk is not mounted yet.
+  kGone,      // etcd records its drive as stale, or an operator has declared it lost.
 };
 
 // A log segment and the summaries of those replicas that have been sealed.
@@ -40,6 +41,7 @@ enum class WitnessStrength : uint8_t {
   // - An intact replica has not restarted.
   // - The root fixes the segment's end, so plan_recovery() notices a missing record.
   // - Two replicas are undamaged and the third has failed. A missing record would take three failures.
+  // - Two replicas are undamaged, one of their targets has stopped cleanly, and the third drive was replaced.
   kSufficient,
   // No further summary can arrive: all three replicas have answered, or one is undamaged and the silent ones are gone.
   kComplete,

@@ -166,6 +166,22 @@ Task<> DriveMounter::set_removed_drives(std::set<uint64_t> drive_ids) {
   state_.removed_drive_ids = std::move(drive_ids);
 }
 
+Task<> DriveMounter::store_clean_stop() {
+  constexpr int kMaxStoppedBootCount = 16;
+  const Semaphore::Permit permit = co_await mutex_.acquire();
+  std::vector<Task<Result<void>>> writes;
+  for (const auto& store : stores_) {
+    SuperblockLog& log = store->get_superblock_log();
+    if (!store->is_healthy() || !is_feature_enabled(log.get_cluster_version(), Feature::kCleanStops)) continue;
+    auto& boot_ids = *log.get_next_superblock().mutable_stopped_boot_ids();
+    if (boot_ids.size() >= kMaxStoppedBootCount) boot_ids.erase(boot_ids.begin());
+    boot_ids.Add(context_.boot_id);
+    writes.push_back(await_write(log.write_superblock()));
+  }
+  // After an error, the stop counts as a crash.
+  std::ignore = co_await when_all(std::move(writes));
+}
+
 Task<Result<void>> DriveMounter::await_write(Task<Result<void>> write) {
   struct Completion {
     std::optional<Result<void>> result;

@@ -50,6 +50,8 @@ class DriveMounter {
   Task<> confirm_new_target();
   // Omits exactly these drives from the superblocks. Requires: no segment needs a replica on them.
   Task<> set_removed_drives(std::set<uint64_t> drive_ids);
+  // See Superblock.stopped_boot_ids. Requires: this boot stores no further record.
+  Task<> store_clean_stop();
 
  private:
   AdmissionContext make_admission_context() { return {context_, coordinator_, node_, stores_, state_}; }

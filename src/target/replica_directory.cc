@@ -128,6 +128,7 @@ Result<ReplicaDirectory::Entry> ReplicaDirectory::allocate_replica(const pb::Rep
     return make_error(ErrorCode::kInvalidArgument, "replica_id={} must not be 0, and header size={} must not exceed {}",
                       replica_id, header.ByteSizeLong(), kMaxReplicaHeaderSize);
   }
+  if (is_stopping_) return make_error(ErrorCode::kUnavailable, "target={} is stopping", context_.config.name);
   Entry entry = search_replica(replica_id);
   if (entry.replica && !entry.replica->is_sealed) return entry;
   if (entry.replica || forbidden_replica_ids_[0].contains(replica_id) ||
@@ -141,6 +142,18 @@ Result<ReplicaDirectory::Entry> ReplicaDirectory::allocate_replica(const pb::Rep
   entry = {drive, drive->find_replica(replica_id)};
   if (!is_standby) drive->reserve_zone(*entry.replica);
   return entry;
+}
+
+Task<> ReplicaDirectory::stop_writes() {
+  is_stopping_ = true;
+  std::vector<Entry> entries;
+  for (const auto& drive : drives_) {
+    for (const auto& [replica_id, replica] : drive->get_replicas()) {
+      if (!replica->is_sealed || replica->in_flight_append_count > 0) entries.push_back({drive.get(), replica});
+    }
+  }
+  for (const Entry& entry : entries) entry.drive->seal_replica(entry.replica);
+  for (const Entry& entry : entries) co_await entry.replica->wait_for_appends();
 }
 
 Result<void> ReplicaDirectory::reserve_zone(const Entry& entry, const pb::ZoneRequest& zone) const {

@@ -53,6 +53,8 @@ class ReplicaDirectory {
   }
   // Makes a delayed AllocateZone of `replica_id` fail.
   void forbid_replica_id(uint64_t replica_id);
+  // Refuses all later allocations, and seals every replica. Returns when no append is in flight.
+  Task<> stop_writes();
 
  private:
   Result<DriveStore*> choose_drive(bool is_standby) const;
@@ -65,6 +67,7 @@ class ReplicaDirectory {
   std::map<uint64_t, uint64_t> missing_drives_;
   // The newer and the older half. They need not be durable: after a restart the boot id fences every old name.
   std::array<absl::btree_set<uint64_t>, 2> forbidden_replica_ids_;
+  bool is_stopping_ = false;
 };
 
 }  // namespace zonestore

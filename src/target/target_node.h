@@ -32,6 +32,8 @@ class TargetNode {
   // Announces a shutdown, so that writers move to other targets, and then finishes the open zones. Each step takes
   // at most `timeout`. Errors: kTimeout, after which exiting is safe.
   Task<Result<void>> leave_cluster(Duration timeout = 2s);
+  // The part of leave_cluster() that needs no controller: seals every replica, and stores that this boot has done so.
+  Task<Result<void>> stop_writes(Duration timeout = 2s);
 
  private:
   class Implementation;

@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 from botocore.exceptions import ClientError
@@ -61,6 +62,19 @@ def test_rolled_back_drive_boots_first(cluster, s3, tmp_path):
     with pytest.raises(ClientError, match=late_targets[0]):
         read_object(s3, *TRIP)
     faults.start_nodes(cluster, late_targets)
+    faults.wait_until_healthy(cluster)
+    assert read_object(s3, *TRIP) == content
+
+
+def test_drive_that_is_replaced_during_a_planned_outage_is_not_awaited(cluster, s3):
+    content = os.urandom(CHUNK_SIZE)
+    s3.create_bucket(Bucket="fleet")
+    append_object(s3, *TRIP, 0, content)
+    target = cluster.locate_object(*TRIP)["segments"][0]["replicas"][0]["target"]
+    drive_path = Path(cluster.get_node(target)["data_directory"]) / "drive-0"
+    cluster.stop()
+    drive_path.unlink()
+    cluster.start()
     faults.wait_until_healthy(cluster)
     assert read_object(s3, *TRIP) == content
 

@@ -51,7 +51,7 @@ Task<> FaultInjector::run_operator() {
   }
 }
 
-// docs/promises.md: a replaced drive is awaited only if a second target has lost data, and a third has had a fault.
+// docs/promises.md: a replaced drive is awaited only if two other targets have had a fault.
 bool FaultInjector::may_await_replaced_drive() const {
   int damaged_count = 0;
   int faulty_count = 0;
@@ -60,7 +60,7 @@ bool FaultInjector::may_await_replaced_drive() const {
     if (is_damaged) ++damaged_count;
     if (is_damaged || target->process.get_incarnation() != initial_incarnation) ++faulty_count;
   }
-  return damaged_count >= kReplicaCount - 1 && faulty_count >= kReplicaCount;
+  return damaged_count > 0 && faulty_count >= kReplicaCount;
 }
 
 void FaultInjector::start_drive_polls() {

@@ -7,6 +7,7 @@
 #include "format/zone.pb.h"
 #include "format/zone_header.h"
 #include "rebuild/cluster_selection.h"
+#include "simulation/faults/fault_injector.h"
 #include "simulation/tests/drive_identity_fixture.h"
 #include "target/target_node.h"
 
@@ -66,13 +67,30 @@ TEST_F(ForeignDriveTest, RebuildFromASnapshotIgnoresIt) {
   EXPECT_TRUE(has_contents(*targets[0], *foreign_image));
 }
 
-TEST_F(ThreeTargetIdentityTest, OneReplacedDriveIsNotAwaitedAfterARollbackAndAPowerLoss) {
+TEST_F(ThreeTargetIdentityTest, OneReplacedDriveIsNotAwaitedAfterARollbackAndAPlannedOutage) {
+  const Image copy = targets[1]->drives.back().take_snapshot();
+  append_chunks(3);
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) cluster.cut_power(*gateway);
+  for (Node* target : targets) cluster.shut_down_node(*target);
+  simulator.run_for(5s);
+  for (Node* controller : cluster.get_nodes(Role::kController)) cluster.cut_power(*controller);
+  exchange_drive(*targets[0]);
+  exchange_drive(*targets[1], copy);
+  for (Node& node : cluster.get_nodes()) node.process.start_process();
+  expect_complete_trip();
+  expect_healthy_cluster();
+}
+
+// The nodes see the same as in DiskThatIsMountedLateIsAwaitedAfterTwoRollbacks.
+TEST_F(ThreeTargetIdentityTest, OneReplacedDriveNeedsOnlyItsDeclarationAfterARollbackAndAPowerLoss) {
   const Image copy = targets[1]->drives.back().take_snapshot();
   append_chunks(3);
   for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
   exchange_drive(*targets[0]);
   exchange_drive(*targets[1], copy);
   for (Node& node : cluster.get_nodes()) node.process.start_process();
+  simulator.run_for(5s);
+  run_task(declare_replaced_drives_lost(cluster.get_admin_client()));
   expect_complete_trip();
   expect_healthy_cluster();
 }

@@ -17,8 +17,9 @@ constexpr Duration kGracePeriod = 20s;
 // Every node loses power, and some targets of the trip's open log segment do not return as they were.
 class AwaitedTargetTest : public ScenarioTest {
  protected:
-  explicit AwaitedTargetTest(size_t target_count = 6)
-      : ScenarioTest({.target_count = target_count,
+  explicit AwaitedTargetTest(size_t target_count = 6, uint32_t cluster_version = kMaxClusterVersion)
+      : ScenarioTest({.cluster_version = cluster_version,
+                      .target_count = target_count,
                       .drive_count = 2,
                       .geometry{.zone_count = 32, .zone_capacity_bytes = 4 << 20},
                       .controller{.restart_grace_period = kGracePeriod}}) {
@@ -246,12 +247,30 @@ TEST_F(AwaitedTargetTest, DisksThatAreMountedLateAreAwaited) {
   expect_complete_trip();
 }
 
+// Until the upgrade from release 0.4.0 is finalized.
 class AwaitedTargetKnownIssueTest : public AwaitedTargetTest {
  protected:
+  AwaitedTargetKnownIssueTest()
+      : AwaitedTargetTest(/*target_count=*/6, get_required_version(Feature::kCleanStops) - 1) {}
+
   void TearDown() override {
     EXPECT_KNOWN_ISSUE("bugs/one-replaced-drive-needs-operator.md", AwaitedTargetTest::TearDown(), "not linearizable");
   }
 };
+
+TEST_F(AwaitedTargetTest, DiskThatIsMountedLateIsAwaitedAfterTwoRollbacks) {
+  roll_back_target(0);
+  roll_back_target(1);
+  for (SimulatedMedia& drive : targets[2]->drives) images.insert_or_assign(&drive, drive.take_snapshot());
+  destroy_target(*targets[2]);
+  start_nodes_except({});
+  simulator.run_for(3 * kGracePeriod);
+  expect_wait_for({targets[2]});
+  targets[2]->process.crash_process();
+  roll_back_target(2);
+  targets[2]->process.start_process();
+  expect_complete_trip();
+}
 
 TEST_F(AwaitedTargetKnownIssueTest, TwoRollbacksAndALateMountLoseWrites) {
   roll_back_target(0);
