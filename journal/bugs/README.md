@@ -325,6 +325,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [With two failure domains, a restarted gateway refused preflights](unlogged-change-disables-cors.md)
 - [The health was `ok` while a replaced etcd member was still a learner](unpromoted-learner-is-healthy.md)
 - [The replicas of an unreachable or crash-looping target were never repaired](unreachable-target-is-never-repaired.md)
+- [A drive that fails every read stays healthy](unreadable-drive-gets-repairs.md)
 - [A full cluster answered 503 for minutes, with health `ok`](unreclaimable-garbage-prevents-507.md)
 - [The manual admitted etcd versions that lose writes](unsuitable-etcd-versions.md)
 - [During an upgrade, a self-copy in parts got a false 412](upgrade-fails-self-copy-silently.md)
