@@ -76,6 +76,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [gateway-batches.md](gateway-batches.md) | Fixed-layout writes and log records, and requests without coroutines at the owner |
 | | [tls-cost.md](tls-cost.md) | Vector AES through an OpenSSL provider, and handshakes off the event loop |
 | Testing | [simulation.md](simulation.md) | The simulator, and the bugs that it found |
+| | [lasting-faults.md](lasting-faults.md) | The simulator with faults that never heal, and which outages it finds |
 | | [planted-bugs.md](planted-bugs.md) | Whether the simulator detects known bugs |
 | | [fault-tests.md](fault-tests.md) | Faults on real processes |
 | | [fault-test-review.md](fault-test-review.md) | Which changes made a fault test less strict |

@@ -28,6 +28,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [DeleteObjects of recent keys was limited to 26 requests per second and thread](close-wait-limits-delete-objects.md)
 - [The wait for a client's close starved conditional writers](close-wait-starves-writers.md)
 - [Append-only credentials recreated a trip that had only been closed](closed-upload-has-no-tombstone.md)
+- [A range whose owner loses etcd during a planned move never fails over (open)](closing-range-never-fails-over.md)
 - [Clocks that were ahead made valid credentials invalid](cluster-clock-invalidates-credentials.md)
 - [Commands failed with "no gateway is up" while a draining gateway served everything](commands-skip-draining-gateway.md)
 - [The controllers' compaction aborted their own load of the roots](compaction-aborts-root-load.md)
@@ -35,11 +36,14 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Concurrent removals of holds used up a full cluster's reserve](concurrent-removals-block-deletes.md)
 - [A controller whose link dropped large packets completed no failover](controller-behind-mtu-black-hole.md)
 - [A controller that could not do its work kept its term](controller-keeps-term-without-nodes.md)
+- [A controller that receives no large packets from etcd keeps its term (open)](controller-misses-large-etcd-replies.md)
 - [A controller that reached only the targets and etcd kept its term](controller-reaches-only-targets.md)
 - [A controller without gateways or a third failure domain kept long terms](controller-without-required-nodes-keeps-term.md)
 - [A controller that reached no standby and too few targets kept its term](controller-without-standby-links-keeps-term.md)
 - [A last copy that a restart would lose permitted an erasure](corrupt-header-permits-an-erasure.md)
 - [`test_corrupted_drives_of_two_targets` failed in its own `fsync`](corruption-test-fails-in-fsync.md)
+- [A controller in a fast crash loop keeps the leadership, and detects no failure (open)](crash-looping-controller-keeps-term.md)
+- [After a power loss, one damaged record in a large zone can keep a range down for good (open)](damaged-zone-blocks-recovery.md)
 - [One damaged page of a zone table stopped all writes](damaged-zone-table-stops-writes.md)
 - [A condition on a date called a changed object unchanged](date-hides-change.md)
 - [A date matched the object of a recreated bucket](date-matches-recreated-bucket.md)
@@ -100,6 +104,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A cluster that an earlier version had halted could not be rebuilt](halted-old-cluster-refuses-rebuild.md)
 - [Behind HAProxy, an abandoned copy replaced a later PUT](haproxy-hides-client-close.md)
 - [While no write could commit, held appends displaced the reads](held-appends-displace-reads.md)
+- [A healthy gateway stays excluded while the only other one cannot reach etcd (open)](held-gateway-outlasts-usable-ones.md)
 - [A legal hold was set without the action, or on another object](hold-without-permission.md)
 - [Without etcd, holds, tags and completions got 503 while PUTs continued](holds-wait-for-etcd.md)
 - [With HTTP/2, HAProxy ends a failed slow listing like a complete one](http2-hides-a-failed-listing.md)
@@ -108,6 +113,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A hung drive blocked a failover](hung-source-blocks-recovery.md)
 - [64 idle connections made /health answer 503](idle-connections-block-health.md)
 - [Connections without credentials filled the S3 port](idle-connections-fill-s3-port.md)
+- [Reads stop ten minutes after writes have filled their zones without etcd (open)](idle-seals-stop-reads-without-etcd.md)
 - [Elements and headers that restrict an operation were ignored](ignored-conditions.md)
 - [An interrupted restore dropped the closed state, and its guard refused newer objects](interrupted-restore-drops-closed-state.md)
 - [The next backup copied an interrupted restore over the complete object](interrupted-restore-replaces-backup.md)
@@ -150,6 +156,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A download of a live object was aborted if its chunks moved during a long wait](moved-chunks-abort-a-delayed-download.md)
 - [`aws s3 sync` missed a change during its previous upload](multipart-date-hides-a-change.md)
 - [A stale drive that writes needed was never erased](needed-stale-drive-never-erased.md)
+- [A partitioned target causes a needless failover, which makes open trips unreadable (open)](needless-failover-stops-reads.md)
 - [A new controller that no target could call kept its term](new-controller-takes-targets-for-mounting.md)
 - [After a change of term, responses did not name the owner](new-term-omits-owner-names.md)
 - [Behind nginx, an abandoned append followed a later DELETE](nginx-executes-abandoned-append.md)
@@ -175,6 +182,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A rebuild took a cluster's own drives for several clusters](own-drives-are-several-clusters.md)
 - [The cluster's own drives became foreign around a rebuild](own-drives-become-foreign.md)
 - [An owner whose link dropped large packets kept its ranges](owner-behind-mtu-black-hole.md)
+- [With two usable failure domains, an owner without etcd keeps a range that it cannot read (open)](owner-without-etcd-keeps-unreadable-range.md)
 - [A GET of a trip's only part mixed two sizes](part-read-mixes-two-sizes.md)
 - [A partitioned gateway stayed ready](partitioned-gateway-stays-ready.md)
 - [Partitioned gateways voted every healthy target out of service](partitioned-gateways-disable-targets.md)
@@ -188,11 +196,13 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [`test_proxies_avoid_gateway_that_reaches_no_controller_and_no_target` failed now and then](proxy-test-fails-on-abort.md)
 - [pyarrow's copy of a large trip timed out](pyarrow-copy-times-out.md)
 - [A range tried every thread of two partitioned gateways](range-tries-every-partitioned-thread.md)
+- [Ranges alternate between gateways that the controller cannot call (open)](ranges-alternate-between-uncallable-gateways.md)
 - [A failover assigned ranges to gateways that could not reach etcd](ranges-assigned-to-gateways-without-etcd.md)
 - [Ranges kept returning to a gateway whose link to etcd or the targets dropped large packets](ranges-return-to-stalling-gateway.md)
 - [rclone's defaults cannot download a large, growing trip (a limit)](rclone-refuses-growing-trip.md)
 - [The example reader failed when one gateway died](reader-fails-on-gateway-loss.md)
 - [Reads at a partitioned owner prevented its failover](reads-block-a-failover.md)
+- [A range that is only read stays with an owner that can confirm no read (open)](reads-cause-no-failover.md)
 - [Without etcd's majority, one stopped target of three stops all reads (a limit)](reads-need-etcd-or-three-replicas.md)
 - [A rebuild adopted another cluster's drive, and erased the real data](rebuild-adopts-foreign-drive.md)
 - [A rebuild adopted a drive from a rehearsal](rebuild-adopts-rehearsal-drive.md)
@@ -275,6 +285,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Shared segments were never drained onto larger blocks](shared-segments-onto-larger-blocks.md)
 - [Shared segments were never repaired or drained onto smaller zones](shared-segments-onto-smaller-zones.md)
 - [After a split, GC used up its last zones, and writes got a lasting 507](shared-victims-stop-gc.md)
+- [After several short terms, a partitioned controller is replaced only after up to 29 s (open)](short-terms-delay-takeover.md)
 - [A download that a shutdown aborted was missing from the access log](shutdown-omits-download-from-access-log.md)
 - [A shutdown omitted the keys of DeleteObjects from the access log](shutdown-omits-keys-from-access-log.md)
 - [A steadily arriving body expired as idle](slow-body-expires.md)
@@ -285,6 +296,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A slow first append could not recreate a deleted trip](slow-recreation-is-refused.md)
 - [Two slow targets caused 507 at 85% full](slow-targets-cause-507.md)
 - [Over TLS, a sender above the minimum rate timed out](slow-tls-sender-times-out.md)
+- [Small writes hide the stall of an owner without etcd (open)](small-writes-hide-a-stall.md)
 - [A rebuild from a snapshot counted unmounted targets as complete](snapshot-rebuild-counts-empty-targets.md)
 - [`rebuild --halt` left no id on the drives](snapshot-rebuild-leaves-no-id.md)
 - [A restored snapshot reused a version of the list of targets, and the rebuild lost writes](snapshot-reuses-list-version.md)
@@ -303,6 +315,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A range stayed unassigned although an excluded gateway had the memory for it](starved-gateway-excluded-from-failover.md)
 - [A gateway that is starved of CPU made writes wait over 10 s](starved-gateway-keeps-ranges.md)
 - [StatusFiguresTest failed on one seed in a hundred](status-figures-test.md)
+- [The status does not name a hung drive for 30 s (open)](status-hides-a-hung-drive.md)
 - [A suspended owner dated writes early, so they expired early](suspended-owner-dates-writes-early.md)
 - [A suspended owner executed a delayed mutation](suspended-owner-executes-late-mutation.md)
 - [Hundreds of lifecycle rules by tag caused continual failovers](tag-rules-stall-the-owner.md)

@@ -61,7 +61,8 @@ class SimulatedMedia::Drive final : public EmulatedDrive {
   }
 
   Task<Result<Buffer>> read_from_zone(ZoneId zone_id, uint64_t offset, size_t length) override {
-    ZS_CO_TRY(co_await delay_command(draw_latency()));
+    const Duration transfer_time = faults_.read_time_per_mebibyte * static_cast<int64_t>(length) / (1 << 20);
+    ZS_CO_TRY(co_await delay_command(draw_latency() + transfer_time));
     ZS_CO_TRY(state_.table.check_read(zone_id, offset, length));
     if (media_.draw_event(faults_.read_failure_probability)) co_return make_injected_error("read");
     if (faults_.unreadable_offsets.lower_bound({zone_id, offset}) !=

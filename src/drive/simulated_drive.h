@@ -18,6 +18,7 @@ struct DriveFaults {
   Duration min_latency = 20us;
   Duration max_latency = 200us;
   Duration max_finish_latency = 20ms;     // Added for an empty zone; proportional to the unwritten part.
+  Duration read_time_per_mebibyte{};      // Added to each read, in proportion to its length.
   bool is_paused = false;                 // Commands wait until this is false.
   bool is_failed = false;                 // Every command fails with kIoError.
   double append_failure_probability = 0;  // A failed append consumes its space, and writes none, part or all of it.

@@ -28,6 +28,8 @@ add_test(NAME simulation_new_full_seeds COMMAND zonestore_simulator --full --new
 add_test(NAME simulation_new_upgrade_seeds COMMAND zonestore_simulator --upgrades --new-seeds ${new_seed_count})
 add_test(NAME simulation_new_coded_seeds COMMAND zonestore_simulator --coded --new-seeds ${new_seed_count})
 add_test(NAME simulation_new_full_coded_seeds COMMAND zonestore_simulator --coded --full --new-seeds ${new_seed_count})
+# The known issues fail some seeds of this mode unless it checks only safety.
+add_test(NAME simulation_lasting_safety COMMAND zonestore_simulator --lasting --safety-only --seeds 1:${new_seed_count})
 add_test(NAME simulation_planted_bugs_apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/planted_bugs/run.py --check)
 add_test(NAME simulation_regressions
   COMMAND zonestore_simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/regression_seeds.txt)

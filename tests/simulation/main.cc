@@ -9,6 +9,8 @@
 #include <thread>
 
 #include "base/result.h"
+#include "simulation/faults/lasting_fault_generator.h"
+#include "simulation/runner/lasting_run.h"
 #include "simulation/runner/random_run.h"
 #include "simulation/runner/seed_pool.h"
 #include "simulation/runner/takeover_run.h"
@@ -19,6 +21,8 @@ namespace {
 struct RunKind {
   RunFocus focus;
   bool runs_takeovers = false;
+  bool has_lasting_faults = false;
+  LastingOptions lasting;
 };
 
 struct Run {
@@ -39,12 +43,28 @@ struct Options {
   bool prints_probes = false;
 };
 
+// Returns an error message, or an empty string.
+std::string check_fault_filter(const std::string& filter) {
+  return is_valid_fault_filter(filter) ? "" : "it is no role, no kind of lasting fault, and not `none`";
+}
+
 void add_kind_flags(CLI::App& app, RunKind& kind) {
   app.add_flag("--takeovers", kind.runs_takeovers, "Run directed takeover schedules instead of random faults");
   app.add_flag("--rebuilds", kind.focus.loses_coordinator, "Lose and rebuild etcd in every run");
   app.add_flag("--full", kind.focus.fills_cluster, "Fill the cluster to 85% or more in every run");
   app.add_flag("--upgrades", kind.focus.upgrades_cluster, "Start at cluster version 1, and finalize during the faults");
   app.add_flag("--coded", kind.focus.codes_segments, "Convert closed segments to a code of 2+2, 4+2 or 3+3");
+  CLI::Option* lasting =
+      app.add_flag("--lasting", kind.has_lasting_faults, "Heal only a core of the cluster, and demand that it serves")
+          ->excludes("--takeovers", "--rebuilds", "--upgrades");
+  app.add_option("--fault-kinds", kind.lasting.fault_kinds,
+                 "Draw only these lasting faults, such as gateway or target.crash")
+      ->delimiter(',')
+      ->check(check_fault_filter)
+      ->needs(lasting);
+  app.add_flag("--safety-only", kind.lasting.checks_only_safety,
+               "Do not fail a seed for a wait, the ownership, repair or the status")
+      ->needs(lasting);
 }
 
 void add_options(CLI::App& app, Options& options) {
@@ -53,7 +73,7 @@ void add_options(CLI::App& app, Options& options) {
   seeds.add_option("--seeds", options.seed_range, "Consecutive seeds")->delimiter(':')->type_name("FIRST:COUNT");
   seeds
       .add_option("--seed-file", options.seed_file,
-                  "Lines of the form SEED [--full] [--rebuilds] [--takeovers] [--upgrades] [--coded]")
+                  "Lines of the form SEED [--full] [--rebuilds] [--takeovers] [--upgrades] [--coded] [--lasting]")
       ->check(CLI::ExistingFile);
   seeds.add_option("--new-seeds", options.new_seed_count, "Seeds that change only with the simulated behavior")
       ->type_name("COUNT");
@@ -96,6 +116,11 @@ Result<std::vector<Run>> list_runs(const Options& options) {
   return runs;
 }
 
+RunResult execute_run(uint64_t seed, const RunKind& kind, TraceLevel trace_level) {
+  if (kind.has_lasting_faults) return run_lasting_seed(seed, trace_level, kind.focus, kind.lasting);
+  return kind.runs_takeovers ? run_takeover_seed(seed, trace_level) : run_seed(seed, trace_level, kind.focus);
+}
+
 void print_summary(std::span<const Run> runs, const PoolResult& result, bool prints_probes) {
   for (const size_t index : result.aborted_indexes) {
     fmt::print("seed={} FAILED: a signal or the CPU limit ended its process\n", runs[index].seed);
@@ -129,9 +154,8 @@ int run_simulator(int argument_count, char** arguments) {
   if (options.traces_messages) trace_level = TraceLevel::kMessages;
   const PoolResult result =
       run_seed_pool(runs->size(), options.job_count, options.cpu_limit_seconds, [&](size_t index) {
-        const auto [seed, kind] = (*runs)[index];
-        const RunResult run =
-            kind.runs_takeovers ? run_takeover_seed(seed, trace_level) : run_seed(seed, trace_level, kind.focus);
+        const auto& [seed, kind] = (*runs)[index];
+        const RunResult run = execute_run(seed, kind, trace_level);
         if (run.violation) fmt::print("seed={} FAILED at {}\n", seed, *run.violation);
         if (runs->size() == 1) {
           fmt::print("seed={} trace_hash={:016x} event_count={} virtual_time={:.1f}s\n", seed, run.trace_hash,

@@ -296,9 +296,11 @@ void DurabilityChecker::add_intact_records(const Drive& drive, ZoneId zone_id, C
   }
 }
 
-DurabilityChecker::Contents DurabilityChecker::list_intact_contents(std::optional<SegmentId> segment_id) const {
+DurabilityChecker::Contents DurabilityChecker::list_intact_contents(
+    std::optional<SegmentId> segment_id, const std::set<const SimulatedMedia*>& unusable_drives) const {
   Contents contents;
   for (const Drive& drive : drives_) {
+    if (unusable_drives.contains(drive.media)) continue;
     for (ZoneId zone_id = 0; zone_id < drive.zones.size(); ++zone_id) {
       const Replica* replica = drive.zones[zone_id].replica;
       if (replica != nullptr && (!segment_id || replica->header.segment_id() == *segment_id))
@@ -316,8 +318,9 @@ DurabilityChecker::Redundancy DurabilityChecker::measure_redundancy(const ChunkD
   return measure_redundancy(chunk, contents.chunk_holders[chunk], has_row, /*uses_current_domains=*/true);
 }
 
-std::optional<std::string> DurabilityChecker::find_live_chunk_without_redundancy(bool ignores_media_errors) const {
-  Contents contents = list_intact_contents(/*segment_id=*/std::nullopt);
+std::optional<std::string> DurabilityChecker::find_live_chunk_without_redundancy(
+    bool ignores_media_errors, const std::set<const SimulatedMedia*>& unusable_drives) const {
+  Contents contents = list_intact_contents(/*segment_id=*/std::nullopt, unusable_drives);
   for (const auto& [replica_id, replica] : replicas_) {
     if (!ignores_media_errors || !replica.has_media_error) continue;
     for (const Replica* sibling : list_equal_replicas(replica)) {

@@ -40,6 +40,11 @@ class DurabilityChecker {
   std::optional<std::string> find_under_replicated_chunk(bool includes_all_records = false) const;
   // The same for live chunks, if a copy in a damaged zone counts for as long as its drive is not replaced.
   std::optional<std::string> find_chunk_with_missing_copy() const;
+  // The same, if the copies on `unusable_drives` do not count.
+  std::optional<std::string> find_chunk_with_unusable_copy(
+      const std::set<const SimulatedMedia*>& unusable_drives) const {
+    return find_live_chunk_without_redundancy(/*ignores_media_errors=*/true, unusable_drives);
+  }
   uint64_t get_replacement_count() const { return replacement_count_; }
   // Describes a zone in use that a store without objects and uploads does not need.
   std::optional<std::string> find_leaked_zone() const;
@@ -101,9 +106,11 @@ class DurabilityChecker {
   std::set<uint64_t> list_root_replica_ids() const;
   static void add_intact_records(const Drive& drive, ZoneId zone_id, Contents& contents);
   // Without `segment_id`, it counts the copies in every segment.
-  Contents list_intact_contents(std::optional<SegmentId> segment_id) const;
+  Contents list_intact_contents(std::optional<SegmentId> segment_id,
+                                const std::set<const SimulatedMedia*>& unusable_drives = {}) const;
   Redundancy measure_redundancy(const ChunkDigest& chunk, Contents& contents) const;
-  std::optional<std::string> find_live_chunk_without_redundancy(bool ignores_media_errors) const;
+  std::optional<std::string> find_live_chunk_without_redundancy(
+      bool ignores_media_errors, const std::set<const SimulatedMedia*>& unusable_drives = {}) const;
 
   SimulatedCluster& cluster_;
   const History& history_;
