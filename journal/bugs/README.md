@@ -80,6 +80,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [After etcd grows from one member, reads fail during a later outage of etcd](etcd-growth-leaves-outdated-ids.md)
 - [With etcd 3.6, a learner failed calls](etcd-learner-fails-calls.md)
 - [A failed allocation ended a process without a message](failed-allocation-has-no-message.md)
+- [Failed uploads kept their quota's reservations for five minutes](failed-upload-keeps-reservation.md)
 - [Reads stopped after a failover with two usable failure domains (partly open)](failover-needs-three-domains.md)
 - [Targets with few zones refuse writes below 85%](few-zones-refuse-writes.md)
 - [A complete upload by ffmpeg was discarded](ffmpeg-upload-is-discarded.md)
@@ -177,6 +178,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [After many deletions, every new key counted as recently changed](overflowing-marks-delay-new-keys.md)
 - [A restart of targets evicted kept trips that were within their budget](outage-evicts-kept-trips.md)
 - [A late request passed as the retry of another, or as the successor of a late one](other-request-passes-as-retry.md)
+- [A change of a bucket took effect although its 503 named overload](overload-refusal-has-effect.md)
 - [DeleteObjects quoted oversized keys](oversized-delete-key.md)
 - [An overwrite aborted a download, and clients then joined two objects (partly open)](overwrite-aborts-download.md)
 - [A rebuild took a cluster's own drives for several clusters](own-drives-are-several-clusters.md)
@@ -194,6 +196,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [`s5cmd mv` lost a key that contains a space](plus-in-copy-source.md)
 - [Behind nginx, one GET with large metadata took all gateways out of service](proxy-refuses-large-head.md)
 - [`test_proxies_avoid_gateway_that_reaches_no_controller_and_no_target` failed now and then](proxy-test-fails-on-abort.md)
+- [A PUT during a large append left chunks that counted as live](put-leaks-direct-pieces.md)
 - [pyarrow's copy of a large trip timed out](pyarrow-copy-times-out.md)
 - [A range tried every thread of two partitioned gateways](range-tries-every-partitioned-thread.md)
 - [Ranges alternate between gateways that the controller cannot call (open)](ranges-alternate-between-uncallable-gateways.md)
@@ -225,6 +228,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A recreated bucket forgot its deleted trips (one refusal remains open)](recreated-bucket-forgets-trips.md)
 - [The refusal of a large write lacked the generation](refusal-lacks-generation.md)
 - [A first append that got 400 delayed the key's next trip](refused-append-blocks-next-trip.md)
+- [A refused append changed the object's date](refused-append-changes-date.md)
 - [A bucket change that got 503 stopped reads with two failure domains](refused-bucket-change-stops-reads.md)
 - [A DeleteBucket that got 409 stopped the bucket's expiration](refused-delete-bucket-stops-expiration.md)
 - [A refused DeleteBucket stopped requests in a later outage](refused-deletion-leaves-ranges-closed.md)
@@ -253,6 +257,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A repeated recovery halted a cluster whose etcd was intact](repeated-recovery-halts-the-cluster.md)
 - [After most gateways had crashed, every later failover waited 5 s](repeated-wait-for-crashed-gateways.md)
 - [A replaced part kept its space until the upload ended](replaced-part-keeps-space.md)
+- [A reservation in another range caused a final 403](reservation-in-other-range-gives-403.md)
 - [Responses were not XML 1.0](responses-not-xml.md)
 - [A restart forgot reported damage](restart-forgets-damage.md)
 - [The restore accepted a damaged backup](restore-accepts-damaged-backup.md)

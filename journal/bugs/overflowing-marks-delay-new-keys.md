@@ -2,6 +2,7 @@
 
 **Found by** CI, in which `test_delayed_copies_do_not_recreate_the_trip` failed once at both sizes. An independent tester (a model) then reproduced it in 7 of 8 runs, by first filling the test's
 shared cluster to 77% and deleting 20,000 keys. CI's output does not prove that this was its cause.
+In a shuffled run on busy cores, the test's last append failed with the same message: it passed only as the apparent retry of an attempt with other bytes, which depended on timing. It now sends a true retry.
 
 **Symptom.** A first append, which the test signs 60 s early, got 503. For a user, new keys waited 0.3 s behind a proxy, and a client with a wrong clock needed a retry for each, for 30 minutes.
 

@@ -150,6 +150,8 @@ Task<Result<void>> GatewayNode::wait_until_ready() {
   co_return *result;
 }
 
+Task<> GatewayNode::abort_staged_bodies(Duration timeout) { return parts_->service.abort_staged_bodies(timeout); }
+
 Task<Result<void>> GatewayNode::leave_cluster() {
   parts_->service.mark_departing();
   return parts_->membership.leave_cluster();

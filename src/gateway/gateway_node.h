@@ -59,6 +59,8 @@ class GatewayNode {
   Task<Result<void>> wait_until_ready();
   // Hands the thread's ranges to other gateways. It keeps serving requests meanwhile and afterwards.
   Task<Result<void>> leave_cluster();
+  // Releases the reservations of the uploads that a shutdown interrupts.
+  Task<> abort_staged_bodies(Duration timeout);
 
  private:
   struct Components;

@@ -50,7 +50,8 @@ uint32_t get_confirmed_unix_time_s(const Runtime& runtime) {
 Task<Result<WriteResponse>> GatewayService::write_object(const ObjectName& name, WriteRequest& write,
                                                          BodySource& body) {
   write.received_s = get_confirmed_unix_time_s(reads_.runtime);
-  return ObjectWriter(reads_, pieces_, make_client(name.bucket, name.caller, name.generation), name.key, write, body)
+  return ObjectWriter(reads_, pieces_, bodies_, make_client(name.bucket, name.caller, name.generation), name.key, write,
+                      body)
       .write_object();
 }
 

@@ -3,6 +3,7 @@
 #include "gateway/bucket_manager.h"
 #include "gateway/follower_registry.h"
 #include "gateway/piece_writer.h"
+#include "gateway/staged_bodies.h"
 
 namespace zonestore {
 
@@ -20,6 +21,7 @@ class GatewayService final : public ObjectService {
         followers_(followers) {}
 
   void mark_departing() { is_departing_ = true; }
+  Task<> abort_staged_bodies(Duration timeout) { return bodies_.abort_all_bodies(timeout); }
 
   Task<Result<void>> create_bucket(std::string name, pb::BucketSettings settings, const Caller* caller) override {
     return buckets_.create_bucket(std::move(name), std::move(settings), caller);
@@ -85,6 +87,7 @@ class GatewayService final : public ObjectService {
   BucketManager& buckets_;
   RangeClient& ranges_;
   FollowerRegistry& followers_;
+  StagedBodies bodies_{reads_.runtime, ranges_};
   bool is_departing_ = false;
 };
 

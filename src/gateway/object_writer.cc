@@ -1,5 +1,7 @@
 #include "gateway/object_writer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/probe.h"
 #include "gateway/body_copier.h"
 #include "gateway/chunk_checksums.h"
@@ -27,6 +29,10 @@ std::unexpected<Error> make_staging_error(const Error& error) {
 Task<Result<WriteResponse>> ObjectWriter::write_object(this ObjectWriter self) {
   WriteRequest& write = self.write_;
   Result<WriteResponse> response;
+  bool has_committed = false;
+  const absl::Cleanup remove_body = [&] {
+    if (write.continues_body()) self.bodies_.remove_body(write, has_committed);
+  };
   TaskScope refresh_scope;
   if (self.body_.get_size() > kMaxUnadmittedBodySize) response = co_await self.start_large_body(refresh_scope);
   const auto can_continue = [&] { return response && !response->is_possible_retry; };
@@ -53,7 +59,8 @@ Task<Result<WriteResponse>> ObjectWriter::write_object(this ObjectWriter self) {
       response = std::unexpected(std::move(status).error());
     }
   }
-  if (!can_continue()) response = co_await self.resolve_outcome(std::move(response));
+  has_committed = can_continue();
+  if (!has_committed) response = co_await self.resolve_outcome(std::move(response));
   co_return response;
 }
 
@@ -68,6 +75,7 @@ Task<Result<WriteResponse>> ObjectWriter::start_large_body(TaskScope& refresh_sc
   if (!begun) co_return make_staging_error(begun.error());
   if (begun->is_possible_retry) co_return begun;
   write_.upload = begun->upload;
+  bodies_.add_body(write_, request, write_.upload);
   refresh_scope.spawn(refresh_staged_body());
   ObjectReader* const source = body_.get_stored_source();
   const bool copies_chunks = source != nullptr && client_.can_stage_copies() && BodyCopier::is_worthwhile(*source);
@@ -147,14 +155,11 @@ Task<Result<WriteResponse>> ObjectWriter::resolve_outcome(Result<WriteResponse> 
     response =
         make_error(ErrorCode::kObjectChanged, "another append committed while the request body was being received");
   }
-  // If the range is unavailable, the staged body expires instead.
+  // The client's next attempt then finds the reservation released. If the range is unavailable, its answer does not
+  // wait.
   if (write_.continues_body() && !response.error().is_outcome_unknown() &&
-      !has_error(response, ErrorCode::kUnavailable)) {
-    pb::RangeRequest request;
-    *request.mutable_abort_upload()->mutable_id() = make_stream_id(write_.upload.version, write_.upload.stream);
-    request.mutable_abort_upload()->set_kind(pb::UPLOAD_KIND_BODY);
-    co_await client_.send_request(key_, request);
-  }
+      !has_error(response, ErrorCode::kUnavailable))
+    co_await bodies_.abort_body(write_);
   if (has_error(response, ErrorCode::kObjectChanged)) response.error().code = ErrorCode::kUnavailable;
   co_return response;
 }
@@ -188,7 +193,10 @@ Task<Result<WriteResponse>> ObjectWriter::resolve_possible_retry(WriteResponse r
   if (end_offset > object.size)
     co_return make_offset_error(ErrorCode::kOffsetOverlap, object, "the stored bytes are a prefix of the body");
   ZS_PROBE("write.retry_recognized");
-  if (write_.append_offset == 0) ZS_CO_TRY(co_await record_signing_time(object));
+  // An append that goes on to close the object dates it anyway, or is refused.
+  const bool corrects_date =
+      response.is_date_unconfirmed && end_offset == object.size && (!write_.is_final || object.is_final);
+  ZS_CO_TRY(co_await confirm_retry(object, corrects_date));
   if (end_offset < object.size) {
     object.size = end_offset;
     object.is_appended = true;
@@ -201,18 +209,21 @@ Task<Result<WriteResponse>> ObjectWriter::resolve_possible_retry(WriteResponse r
 }
 
 // It follows the comparison, because a refused append must have no effect. See is_retry_confirmation().
-Task<Result<void>> ObjectWriter::record_signing_time(const ObjectFields& object) {
-  if (raise_signing_time(object.append_stamp, write_.signed_s) == object.append_stamp) co_return {};
+Task<Result<void>> ObjectWriter::confirm_retry(const ObjectFields& object, bool corrects_date) {
+  const uint32_t signed_s = write_.append_offset == 0 ? write_.signed_s : 0;
+  if (!corrects_date && raise_signing_time(object.append_stamp, signed_s) == object.append_stamp) co_return {};
   WriteRequest request;
   request.is_append = true;
-  request.signed_s = write_.signed_s;
+  request.signed_s = signed_s;
+  request.received_s = write_.received_s;
   pb::WriteConditions conditions;
+  if (corrects_date) conditions.set_if_size(object.size);
   conditions.add_if_match("*");
   conditions.set_if_version(object.version);
   request.conditions = conditions.SerializeAsString();
   const Result<WriteResponse> response = co_await client_.send_request(key_, request);
   if (response && response->object.version == object.version) co_return {};
-  co_return make_error(ErrorCode::kUnavailable, "cannot record the signing time of the retry: {}",
+  co_return make_error(ErrorCode::kUnavailable, "cannot record the signing time or the date of the retry: {}",
                        response ? "the object was replaced" : response.error().message);
 }
 

@@ -2,6 +2,7 @@
 
 #include "gateway/chunk_reader.h"
 #include "gateway/piece_writer.h"
+#include "gateway/staged_bodies.h"
 
 namespace zonestore {
 
@@ -9,9 +10,15 @@ namespace zonestore {
 // is staged piece by piece, and a last request makes it visible.
 class ObjectWriter {
  public:
-  ObjectWriter(const ReadServices& services, PieceWriter& pieces, BucketClient client, const std::string& key,
-               WriteRequest& write, BodySource& body)
-      : services_(services), pieces_(pieces), client_(std::move(client)), key_(key), write_(write), body_(body) {}
+  ObjectWriter(const ReadServices& services, PieceWriter& pieces, StagedBodies& bodies, BucketClient client,
+               const std::string& key, WriteRequest& write, BodySource& body)
+      : services_(services),
+        pieces_(pieces),
+        bodies_(bodies),
+        client_(std::move(client)),
+        key_(key),
+        write_(write),
+        body_(body) {}
 
   // See ObjectService::write_object(). The task owns the writer, and is the only coroutine that a small body needs.
   Task<Result<WriteResponse>> write_object(this ObjectWriter self);
@@ -27,7 +34,7 @@ class ObjectWriter {
   // Handles every response but a plain success.
   Task<Result<WriteResponse>> resolve_outcome(Result<WriteResponse> response);
   Task<Result<WriteResponse>> resolve_possible_retry(WriteResponse response);
-  Task<Result<void>> record_signing_time(const ObjectFields& object);
+  Task<Result<void>> confirm_retry(const ObjectFields& object, bool corrects_date);
   Task<Result<WriteResponse>> close_object(WriteResponse retry);
   std::unexpected<Error> make_offset_error(ErrorCode code, const ObjectFields& object, std::string_view reason) const;
   Task<Result<BufferChain>> read_body(size_t length);
@@ -35,6 +42,7 @@ class ObjectWriter {
 
   const ReadServices& services_;
   PieceWriter& pieces_;
+  StagedBodies& bodies_;
   BucketClient client_;
   const std::string& key_;
   WriteRequest& write_;  // The last request.

@@ -39,6 +39,7 @@ enum class Feature : uint8_t {
   kChangeGenerations,
   kCopyRecords,
   kRequestStartTimes,
+  kRetryDates,
 };
 
 constexpr uint32_t get_required_version(Feature feature) {
@@ -68,6 +69,7 @@ constexpr uint32_t get_required_version(Feature feature) {
     case Feature::kCleanStops:
     case Feature::kChangeGenerations:
     case Feature::kRequestStartTimes:
+    case Feature::kRetryDates:
       return 3;
   }
 }

@@ -1,6 +1,7 @@
 #include "quota/ledger.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace zonestore {
 
@@ -14,7 +15,7 @@ PrefixCharges::Parts::iterator PrefixCharges::split_part(const std::string& key)
   return part;
 }
 
-bool PrefixCharges::put_charge(const pb::QuotaReport& report, uint64_t bytes) {
+bool PrefixCharges::put_charge(const pb::QuotaReport& report, uint64_t bytes, uint64_t reserved_bytes) {
   if (!has_overlap(report.interval(), interval_)) return false;
   const pb::KeyInterval keys = intersect_intervals(report.interval(), interval_);
   const std::pair version(report.epoch(), report.sequence());
@@ -27,6 +28,9 @@ bool PrefixCharges::put_charge(const pb::QuotaReport& report, uint64_t bytes) {
     last_overlapped = part;
   }
   const auto old_end = std::next(last_overlapped);
+  for (auto part = first_overlapped; part != old_end; ++part)
+    total_reserved_bytes_ -= std::exchange(part->second.reserved_bytes, 0);
+  total_reserved_bytes_ += reserved_bytes;
   const auto end = keys.end() == interval_.end() ? parts_.end() : split_part(keys.end());
   const auto first = split_part(keys.start());
 
@@ -41,13 +45,14 @@ bool PrefixCharges::put_charge(const pb::QuotaReport& report, uint64_t bytes) {
 
   unreported_part_count_ -= std::count_if(first, end, [](const auto& part) { return part.second.version.first == 0; });
   parts_.erase(std::next(first), end);
-  first->second = {.version = version, .bytes = bytes};
+  first->second = {.version = version, .bytes = bytes, .reserved_bytes = reserved_bytes};
   return true;
 }
 
 pb::QuotaUpdate::Total PrefixCharges::get_total() const {
   pb::QuotaUpdate::Total total;
   total.set_bytes(total_bytes_);
+  total.set_reserved_bytes(total_reserved_bytes_);
   total.set_is_complete(unreported_part_count_ == 0);
   return total;
 }
@@ -88,9 +93,11 @@ pb::QuotaUpdate QuotaLedger::answer_report(const pb::QuotaReport& report) {
   for (const pb::QuotaReport::Charge& charge : report.charges()) {
     pb::QuotaUpdate::Total& other = *update.add_other_totals();
     const auto quota = quotas_.find(charge.index_prefix());
-    if (quota == quotas_.end() || !quota->second.charges.put_charge(report, charge.bytes())) continue;
+    if (quota == quotas_.end() || !quota->second.charges.put_charge(report, charge.bytes(), charge.reserved_bytes()))
+      continue;
     other = quota->second.charges.get_total();
     other.set_bytes(other.bytes() - charge.bytes());
+    other.set_reserved_bytes(other.reserved_bytes() - charge.reserved_bytes());
   }
   update.set_rules_version(rules_version_);
   const auto add_rule = [&](const std::string& index_prefix, PrefixMap<Quota>::const_iterator quota) {

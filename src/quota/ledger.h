@@ -19,13 +19,14 @@ class PrefixCharges {
   explicit PrefixCharges(std::string_view index_prefix);
 
   // Returns false, and changes nothing, if a later report covers a part of the interval.
-  bool put_charge(const pb::QuotaReport& report, uint64_t bytes);
+  bool put_charge(const pb::QuotaReport& report, uint64_t bytes, uint64_t reserved_bytes = 0);
   pb::QuotaUpdate::Total get_total() const;
 
  private:
   struct Part {
     std::pair<uint64_t, uint64_t> version;  // The epoch and the sequence of the report, or zeros without one.
     uint64_t bytes = 0;
+    uint64_t reserved_bytes = 0;
   };
   using Parts = std::map<std::string, Part, std::less<>>;
 
@@ -35,6 +36,7 @@ class PrefixCharges {
   pb::KeyInterval interval_;
   Parts parts_;  // By first key. They cover `interval_`.
   uint64_t total_bytes_ = 0;
+  uint64_t total_reserved_bytes_ = 0;
   size_t unreported_part_count_ = 1;
 };
 

@@ -148,7 +148,9 @@ std::optional<Task<Error>> RangeQuotas::charge_write(std::string_view key, std::
   const Allowance::Decision decision =
       growth_bytes == 0 ? Allowance::Decision::kAdmit
                         : prefix.allowance.admit_growth(growth_bytes, used_bytes, runtime_.get_time());
-  const RefusedWrite refused{growth_bytes, own_reserved_bytes, std::cmp_not_equal(growth_bytes, growth.object_bytes)};
+  RefusedWrite refused{growth_bytes, own_reserved_bytes, std::cmp_not_equal(growth_bytes, growth.object_bytes)};
+  if (decision == Allowance::Decision::kRefuse && own_reserved_bytes > 0)
+    refused.yielding_body = select_yielding_body(prefix, writes);
   if (decision == Allowance::Decision::kRefuse &&
       used_bytes.value_or(0) + growth_bytes > prefix.allowance.get_max_bytes())
     return refuse_write(runtime_, entry->second, refused, /*awaited_sequence=*/0);
@@ -165,6 +167,20 @@ std::optional<Task<Error>> RangeQuotas::charge_write(std::string_view key, std::
   return std::nullopt;
 }
 
+// Bodies of undeclared size that wait for each other's reservations would all time out. So one fails at once, and the
+// others wait until it is aborted.
+std::optional<RangeQuotas::Body> RangeQuotas::select_yielding_body(const Prefix& prefix,
+                                                                   std::span<const LogWrite> writes) {
+  const LogRecord& record = writes.front().record;
+  if (!record.chunk) return std::nullopt;
+  Body body{record.key, record.chunk->id};
+  const std::optional<Body>& earlier = prefix.yielding_body;
+  if (earlier && *earlier != body &&
+      range_.get_index().find_upload(earlier->first, earlier->second).value_or(std::nullopt))
+    return std::nullopt;
+  return body;
+}
+
 // SDKs do not retry a 403, so a refusal that depends on other ranges waits for their current bytes. The client may have
 // just deleted an object there. Likewise, a reservation may be that of the client's earlier attempt.
 Task<Error> RangeQuotas::refuse_write(Runtime& runtime, PrefixPointer prefix, RefusedWrite write,
@@ -172,13 +188,21 @@ Task<Error> RangeQuotas::refuse_write(Runtime& runtime, PrefixPointer prefix, Re
   const TimePoint deadline = runtime.get_time() + kRefusalTimeout;
   while (prefix->ended_report_sequence < awaited_sequence && runtime.get_time() < deadline)
     co_await prefix->report_ended.wait_until(runtime, deadline);
-  const auto fits_after = [&](const Usage& change) {
+  const auto fits_after = [&](const Usage& change, uint64_t other_freed_bytes) {
     return get_used_bytes(*prefix, change).value_or(0) + prefix->allowance.get_other_bytes() + write.growth_bytes <=
-           prefix->allowance.get_max_bytes();
+           prefix->allowance.get_max_bytes() + other_freed_bytes;
   };
-  if (fits_after({})) co_return co_await defer_write("it is repeated, because other ranges have freed bytes");
-  if (fits_after({.reserved_bytes = static_cast<int64_t>(write.own_reserved_bytes) - prefix->usage.reserved_bytes}))
-    co_return co_await defer_write("the large uploads in progress have ended, which have reserved the remaining bytes");
+  if (fits_after({}, 0)) co_return co_await defer_write("it is repeated, because other ranges have freed bytes");
+  if (fits_after({.reserved_bytes = static_cast<int64_t>(write.own_reserved_bytes) - prefix->usage.reserved_bytes},
+                 prefix->other_reserved_bytes)) {
+    Error error =
+        co_await defer_write("the large uploads in progress have ended, which have reserved the remaining bytes");
+    if (write.yielding_body) {
+      prefix->yielding_body = std::move(write.yielding_body);
+      error.code = ErrorCode::kObjectChanged;  // Its sender aborts the body, and answers 503.
+    }
+    co_return error;
+  }
   ZS_PROBE("quota.write_refused");
   thread_local auto& refusals = get_counter("zonestore_quota_refusals_total", "Writes that a quota has refused.");
   refusals.Increment();
@@ -224,6 +248,8 @@ void RangeQuotas::start_report(pb::QuotaReport& report) {
     pb::QuotaReport::Charge& charge = *report.add_charges();
     charge.set_index_prefix(prefix->index_prefix);
     charge.set_bytes(prefix->allowance.start_report(*used_bytes, runtime_.get_time()));
+    charge.set_reserved_bytes(charge.bytes() -
+                              get_used_bytes(*prefix, {.reserved_bytes = -prefix->usage.reserved_bytes}).value_or(0));
     reported_prefixes_.push_back(std::move(prefix));
   }
 }
@@ -233,7 +259,10 @@ void RangeQuotas::finish_report(const pb::QuotaUpdate* update) {
   for (const PrefixPointer& prefix : std::exchange(reported_prefixes_, {})) {
     const bool is_acknowledged =
         update != nullptr && index < update->other_totals_size() && update->other_totals(index).is_complete();
-    if (is_acknowledged) prefix->allowance.acknowledge_report(update->other_totals(index).bytes());
+    if (is_acknowledged) {
+      prefix->allowance.acknowledge_report(update->other_totals(index).bytes());
+      prefix->other_reserved_bytes = update->other_totals(index).reserved_bytes();
+    }
     if (!is_acknowledged || prefix->allowance.has_reservation()) mark_changed(prefix);
     prefix->ended_report_sequence = report_count_;
     prefix->report_ended.notify_all();

@@ -43,6 +43,8 @@ class RangeQuotas final : public QuotaGuard {
   void finish_report(const pb::QuotaUpdate* update);
 
  private:
+  using Body = std::pair<std::string, StreamId>;  // With its key.
+
   struct Prefix {
     std::string index_prefix;
     bool is_shared = false;
@@ -54,6 +56,8 @@ class RangeQuotas final : public QuotaGuard {
     bool is_removed = false;
     uint64_t ended_report_sequence = 0;
     Condition report_ended{};
+    uint64_t other_reserved_bytes = 0;    // A part of the allowance's other bytes.
+    std::optional<Body> yielding_body{};  // It was refused for the sake of the others, and may not be aborted yet.
   };
   using PrefixPointer = std::shared_ptr<Prefix>;
 
@@ -67,12 +71,14 @@ class RangeQuotas final : public QuotaGuard {
     uint64_t growth_bytes = 0;
     uint64_t own_reserved_bytes = 0;
     bool is_for_metadata = false;
+    std::optional<Body> yielding_body{};  // Its own, if it is to fail instead of waiting for other reservations.
   };
 
   Task<> wait_for_scan();
   Result<void> advance_scans();
   static Task<Error> refuse_write(Runtime& runtime, PrefixPointer prefix, RefusedWrite write,
                                   uint64_t awaited_sequence);
+  std::optional<Body> select_yielding_body(const Prefix& prefix, std::span<const LogWrite> writes);
   void apply_rules(const pb::QuotaUpdate& update);
   void put_rule(const pb::QuotaUpdate::Rule& rule);
   void mark_changed(const PrefixPointer& prefix);

@@ -164,10 +164,11 @@ class MutationPlanner {
       return_unchanged_object(write, *current_, response);
       response.is_possible_retry = true;
       if (is_retry_confirmation(write)) {
-        record_signing_time(*current_, write.signed_s);
+        confirm_retry(write, *current_);
       } else if (may_repeat_uncorrected_append(write, *current_)) {
-        ZS_PROBE("write.retry_redated");
-        response.object = update_date(*current_);
+        // A sender of release 0.4.0 does not confirm the retry for that.
+        response.is_date_unconfirmed = is_feature_enabled(cluster_version_, Feature::kRetryDates);
+        if (!response.is_date_unconfirmed) response.object = update_date(*current_);
       }
       return {};
     }
@@ -192,10 +193,17 @@ class MutationPlanner {
     return object;
   }
 
-  // An earlier retry of a first append may still be delayed, and no later append may follow.
-  void record_signing_time(ObjectFields object, uint32_t signed_s) {
-    object.append_stamp = raise_signing_time(append_stamp_, signed_s);
-    if (object.append_stamp != append_stamp_) add_record().updated_object = object;
+  // An earlier retry of a first append may still be delayed, and no later append may follow. A confirmation that names
+  // the object's size has repeated its last append, whose date may be early.
+  void confirm_retry(const WriteRequest& write, ObjectFields object) {
+    pb::WriteConditions conditions;
+    if (conditions.ParseFromString(write.conditions) && conditions.has_if_size() &&
+        check_conditions(conditions, state_)) {
+      ZS_PROBE("write.retry_redated");
+      object = update_date(object);
+    }
+    object.append_stamp = raise_signing_time(append_stamp_, write.signed_s);
+    if (object.append_stamp != append_stamp_) get_last_record().updated_object = object;
   }
 
   // A recreated bucket may be in a range with lower LSNs. An offset from its random id keeps the upload ids and ETags

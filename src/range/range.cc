@@ -409,8 +409,9 @@ Task<Result<void>> Range::commit_moves(pb::Segment destination, std::vector<Chun
 Task<Result<void>> Range::commit_copies(pb::Segment destination, uint64_t bucket_generation,
                                         std::vector<ChunkMove> moves) {
   KeyLocks::Lock lock = co_await parts_->locks.lock_key(moves.front().chunk.key);
-  ZS_CO_TRY(
-      co_await parts_->log.wait_for_commit(lock.user->pipelined_parts.find_last_lsn(moves.front().chunk.id.stream)));
+  // An uncommitted PUT or part may drop the body.
+  ZS_CO_TRY(co_await parts_->log.wait_for_commit(std::max(
+      lock.user->pipelined_put.last_lsn, lock.user->pipelined_parts.find_last_lsn(moves.front().chunk.id.stream))));
   const auto plan_record = [&] { return plan_staged_copies(parts_->state, destination, bucket_generation, moves); };
   ZS_CO_ASSIGN(LogWrite write, co_await parts_->state.read_index(plan_record));
   write.pin = parts_->allocator.pin_segment(destination.segment_id());

@@ -46,6 +46,20 @@ TEST(DeleteObjectsTest, RetryableErrorOfOneKeyFailsTheRequestWithAnUnknownOutcom
   EXPECT_THAT(response, testing::Not(testing::HasSubstr("overloaded")));
 }
 
+TEST(DeleteObjectsTest, OnlyARefusalWithoutAnEffectNamesOverload) {
+  for (const ErrorCode code : {ErrorCode::kOverloaded, ErrorCode::kUnknownOutcome}) {
+    SingleObjectService objects;
+    objects.has_object = false;
+    objects.error = make_error(code, "a later step failed: the owner is overloaded");
+    FakeS3Environment environment;
+    environment.service = S3Service::create(environment.runtime, environment.keys, objects, environment.config);
+    const std::string response = environment.send_request(
+        environment.sign_request({.method = "DELETE", .target = "/bucket/a"}, environment.root_credentials));
+    EXPECT_THAT(response, testing::HasSubstr("a later step failed"));
+    EXPECT_EQ(response.contains("overloaded"), code == ErrorCode::kOverloaded);
+  }
+}
+
 // Like an overloaded owner, it refuses a fraction of the keys while too many are in progress.
 struct SheddingService : EmptyObjectService {
   explicit SheddingService(Runtime& service_runtime) : runtime(service_runtime) {}

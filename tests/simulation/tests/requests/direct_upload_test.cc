@@ -130,6 +130,42 @@ TEST_F(PlainDirectUploadTest, SingleBodyUsesTheLog) {
   EXPECT_EQ(probe_counts["piece.write_started"], 0);
 }
 
+TEST_F(PlainDirectUploadTest, PiecesOfAnAppendDoNotOutliveThePutThatReplacesItsTrip) {
+  Node* const owner = &get_gateway(/*is_owner=*/true);
+  const auto send_request = [&](int index, Request request, uint64_t size) -> Task<> {
+    request.writer_id = client.allocate_id();
+    request.body = make_body(request.writer_id, size);
+    // At a sender, a PUT would wait behind the pieces.
+    Node* gateway = request.kind == RequestKind::kPut ? owner : senders[index % 2];
+    co_await client.execute_request(get_name(index), request, {.gateway = gateway, .timeout = 10s});
+  };
+  TaskScope scope;
+  for (int index = 0; index < kBodyCount; ++index) run_task(send_request(index, {.kind = RequestKind::kPut}, 1));
+  for (int index = 0; index < kBodyCount; ++index)
+    start_task(scope, [&, index] {
+      return send_request(index, {.kind = RequestKind::kAppend, .append_offset = 1}, kBodySize);
+    });
+  const auto set_target_links = [&](const Node* gateway, LinkState state) {
+    for (Node* target : cluster.get_nodes(Role::kTarget))
+      cluster.get_network().set_link_state(gateway->process, target->process, state);
+  };
+  // The PUTs reach the log before the pieces are written, and commit only afterwards.
+  for (const Node* sender : senders) set_target_links(sender, LinkState::kBuffering);
+  run_until_probe("piece.write_started", [](Process&) {});
+  simulator.run_for(50ms);
+  set_target_links(owner, LinkState::kBuffering);
+  for (int index = 0; index < kBodyCount; ++index)
+    start_task(scope, [&, index] { return send_request(index, {.kind = RequestKind::kPut}, 1); });
+  simulator.run_for(1ms);
+  for (const Node* sender : senders) set_target_links(sender, LinkState::kConnected);
+  run_until_probe("copy.chunks_written", [](Process&) {});
+  set_target_links(owner, LinkState::kConnected);
+  ASSERT_TRUE(simulator.run_until([&] { return scope.empty(); }, 30s));
+  EXPECT_GT(probe_counts["copy.staged_body_missing"], 0);
+  EXPECT_EQ(probe_counts["copy.chunks_committed"], 0);
+  expect_no_leak();
+}
+
 TEST_F(PlainDirectUploadTest, BodiesSurviveTheLossOfEtcdAndOfTwoTargets) {
   upload_bodies();
   ASSERT_GT(probe_counts["copy.chunks_committed"], 0);

@@ -1,5 +1,6 @@
 #include "gateway/system_records.h"
 #include "protocol/quota_methods.h"
+#include "protocol/range_methods.h"
 #include "quota/ledger.h"
 #include "simulation/tests/rebuild_fixture.h"
 #include "simulation/workload/quota_workload.h"
@@ -115,6 +116,21 @@ TEST_F(QuotaTest, RangesShareTheQuotaOfAPrefix) {
   const uint64_t written_bytes = run_task(write_until_errors(ErrorCode::kQuotaExceeded));
   EXPECT_THAT(written_bytes, testing::AllOf(testing::Ge(200'000), testing::Le(200'000 + (3 * kAllowanceBytes))));
   EXPECT_EQ(get_object_bytes("p/"), written_bytes);
+}
+
+TEST_F(QuotaTest, ReservationInAnotherRangeCausesOnlyARetryableError) {
+  run_task(split_prefix());
+  expect_set_quota("p/", 3 * kMaxRequestPayloadSize);
+  const uint64_t id = client.allocate_id();
+  const Request upload{.kind = RequestKind::kPut, .writer_id = id, .body = make_body(id, 3 * kMaxRequestPayloadSize)};
+  TaskScope scope;
+  start_task(scope, [&]() -> Task<> {
+    co_await client.execute_request({kMainBucket, "p/0"}, upload, {.timeout = 60s, .transfer_delay = 5s});
+  });
+  simulator.run_for(2s);
+  EXPECT_TRUE(run_task(try_put("p/9z", 100'000)).has_error(ErrorCode::kUnavailable));
+  ASSERT_TRUE(simulator.run_until([&] { return scope.empty(); }, 60s));
+  EXPECT_TRUE(run_task(try_put("p/9z", 100'000)).has_error(ErrorCode::kQuotaExceeded));
 }
 
 TEST_F(QuotaTest, DeletionInAnotherRangeMakesRoomAtOnce) {
