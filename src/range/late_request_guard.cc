@@ -97,6 +97,14 @@ bool may_be_retried_append(const RangeCall& call, const MutationPlan& plan, cons
          (call.write_response->is_possible_retry || plan.writes.empty());
 }
 
+// An append undoes nothing, unless it sets a hold that another request may have lifted.
+bool may_name_earlier_generation(const RangeCall& call, const KeyState& state) {
+  if (call.write == nullptr || !call.write->is_append) return false;
+  if (!has_legal_hold(call.write->attributes) || has_legal_hold(state.attributes)) return true;
+  pb::ObjectAttributes attributes;
+  return attributes.ParseFromString(std::string(state.attributes)) && attributes.change_lsn() == 0;
+}
+
 // Whether the client has seen the result of the last change, which it names in a condition.
 Result<bool> names_last_change(const Request& request, const pb::WriteConditions& conditions, const KeyState& state,
                                const KeyMark& mark) {
@@ -213,7 +221,8 @@ Result<void> LateRequestGuard::check_plan(const Request& request, MutationPlan& 
     call.report_generation(generation);
     // The client of a completed upload recognizes its retry by kNoSuchUpload.
     if (conditions.has_if_generation() &&
-        !matches_generation(conditions.if_generation(), generation, call.write != nullptr && call.write->is_append) &&
+        !matches_generation(conditions.if_generation(), generation,
+                            may_name_earlier_generation(call, *plan.key_state)) &&
         !has_error(status, ErrorCode::kNoSuchUpload)) {
       if (may_be_retried_append(call, plan, status)) return {};
       return make_error(ErrorCode::kPreconditionFailed, "the generation condition does not hold");
@@ -360,6 +369,8 @@ KeyMark LateRequestGuard::add_mark(const Request& request, MutationPlan& plan) {
   mark.assigns_generation =
       change == Change::kCreation || change == Change::kDeletion || change == Change::kDeletionOfMissingKey;
   if (mark.assigns_generation) record_replacement(request, state, mark, record);
+  if (is_feature_enabled(request.cluster_version, Feature::kChangeGenerations))
+    mark.assigns_generation |= change == Change::kAppend || change == Change::kAttributes;
   if (change == Change::kCreation) {
     mark.assigns_etag = call.write != nullptr || call.request->has_complete_multipart();  // Not so a restore.
   } else if (change == Change::kAppend) {

@@ -90,6 +90,16 @@ def test_generation_does_not_return_with_an_earlier_hold(send):
     assert len(set(generations)) == len(generations)
 
 
+def test_append_sets_no_hold_that_was_lifted_since_its_generation(send):
+    hold = {"x-amz-object-lock-legal-hold": "ON"}
+    created = send("PUT", body=b"a", offset=0).headers[GENERATION]
+    send("PUT", body=b"b", offset=1)
+    assert send("PUT", body=b"c", offset=2, generation=created, **hold).status == 200
+    lifted = send("PUT", "?legal-hold", format_hold("OFF")).headers[GENERATION]
+    statuses = [send("PUT", body=b"d", offset=3, generation=value, **hold).status for value in (created, lifted)]
+    assert statuses == [412, 200]
+
+
 @pytest.mark.parametrize("endpoint_index", [0, -1])
 def test_refusal_of_a_staged_body_has_the_generation(shared_cluster, raw_client, bucket, endpoint_index):
     path, size = f"/{bucket}/key", 24 * MIB

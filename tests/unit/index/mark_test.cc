@@ -118,8 +118,12 @@ TEST_F(IndexMarkTest, RangeMarkBoundsTheSpaceOfMarks) {
     delete_objects(number, number + 500);
     index->limit_marks(kMaxBytes);
     state = compact_index();
-    open_index({{.state = state}});  // Without the filters, which are not stored.
-    ASSERT_LT(get_memory_bytes(), kMaxBytes * 3 / 2);
+    // The filters of the discarded marks take 4 bytes per key, and double in size.
+    ASSERT_LT(get_memory_bytes(), (kMaxBytes * 3 / 2) + (uint64_t{8} * number));
+    ObjectIndex reopened(runtime, store, {});
+    runtime.run_task(reopened.open_runs({{.state = state}})).value();
+    runtime.run_task(reopened.load_all_blocks()).value();
+    ASSERT_LT(reopened.get_statistics().memory_bytes, kMaxBytes * 3 / 2);
   }
   open_index({{.state = state}}, make_interval("", make_key(1)));
   const KeyState first = index->find_key(make_key(0)).value();

@@ -363,6 +363,9 @@ TEST_F(LateRequestGuardTest, FormerEtagsSurviveAFailoverForTheMarkLifetime) {
   ASSERT_EQ(put_object("1"), kExecuted);
   EXPECT_EQ(put_object("2", name_etag()), kExecuted);
   state->get_index().limit_marks(0);
+  state->get_index().freeze_mutations();
+  runtime.run_task(state->get_index().write_checkpoint()).value();
+  EXPECT_EQ(delete_object(name_etag()), kWaits);
   fail_over();
   EXPECT_EQ(delete_object(name_etag()), kWaits);
 }
@@ -385,6 +388,17 @@ TEST_F(LateRequestGuardTest, GenerationIsAProofOfTheChangeThatAssignedIt) {
   runtime.run_for(1h);
   fail_over();
   EXPECT_EQ(append_byte(deleted), kExecuted);
+}
+
+TEST_F(LateRequestGuardTest, GenerationOfAnAppendOrOfTagsIsAProof) {
+  for (const bool sets_tags : {false, true}) {
+    key = make_index_key(1, sets_tags ? "tagged" : "appended");
+    ASSERT_EQ(append_byte(), kExecuted);
+    ASSERT_EQ(sets_tags ? set_tags(kAfterWait) : append_byte(), kExecuted);
+    Delivery delivery = name_generation();
+    delivery.clock_offset = -200s;
+    EXPECT_EQ(delete_object(delivery), kExecuted);
+  }
 }
 
 TEST_F(LateRequestGuardTest, AppendThatAppearsDelayedWaitsAfterAReplacementOrAnEmptyPut) {
