@@ -8,6 +8,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | --- | --- | --- |
 | Summaries | [mechanisms.md](mechanisms.md) | Writes, reads, recovery, the controller, RPC, buckets and upgrades, with links to the source |
 | | [space-management.md](space-management.md) | Zone classes, segment states, pacing, GC, placement and repair |
+| | [open-finds.md](open-finds.md) | Bugs that testers have shown, and that have no fix or test yet |
 | Protocol | [range-protocol.md](range-protocol.md) | Standbys, key locks, splits, shared segments and bucket deletion |
 | | [time-in-replies.md](time-in-replies.md) | Dates after a suspension, without a query per write |
 | | [witness-rule.md](witness-rule.md) | Which replicas recovery may believe, and the fault combinations that the simulator excludes |

@@ -3,8 +3,8 @@
 Each file says who found the bug, how it showed, its cause, what was tried, and which test shows it. The
 [known issues](../../docs/known-issues.md) list those that are open. A remainder that no server can fix is a limit in the manual.
 
-- [A stale drive on a stopped target kept a readmitted drive from resetting its zones](absent-stale-drive-blocks-retention.md)
 - [An abandoned copy committed long after its close, and undid later writes](abandoned-copy-undoes-later-writes.md)
+- [A stale drive on a stopped target kept a readmitted drive from resetting its zones](absent-stale-drive-blocks-retention.md)
 - [Added drives were withheld after earlier losses](added-drives-are-withheld.md)
 - [Targets that were added to a degraded cluster counted as missing in a rebuild](added-targets-count-as-incomplete.md)
 - [The HTTP server accepted requests that RFC 9112 forbids](ambiguous-requests-accepted.md)
@@ -134,6 +134,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A late part, abort or completion undid a later part](late-multipart-request.md)
 - [An abandoned PUT or DELETE executed if its close directly followed it](late-mutation-behind-its-close.md)
 - [A rehearsal's copy was admitted after a rebuild](late-rehearsal-copy-is-admitted.md)
+- [Late requests that the check at the commit does not cover](late-requests-that-remain.md)
 - [A target that started as a rebuild ended refused its own drive](late-target-refuses-its-drive.md)
 - [Options read a number with a leading zero as octal](leading-zero-is-octal.md)
 - [A leased dead segment kept a stale drive](leased-segment-keeps-a-stale-drive.md)
@@ -146,13 +147,12 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A repaired loss of a zone header later aborted downloads](lost-header-aborts-downloads.md)
 - [With thousands of buckets, reading the catalog saturated etcd](many-buckets-stop-catalog-reads.md)
 - [The MD5 ETag of a deleted trip matched its successor](md5-etag-matches-recreated-trip.md)
-- [`s5cmd mv` and `rclone moveto` lost the appends of a trip that was not kept](move-of-large-trip-loses-appends.md)
-- [A download of a live object was aborted if its chunks moved during a long wait](moved-chunks-abort-a-delayed-download.md)
 - [A target that a rebuild had named could not be declared lost by that name](missing-target-has-no-name.md)
 - [A new cluster's mistyped failure domain could not be corrected](mistyped-domain-is-permanent.md)
 - [A mistyped target name counts as a missing target in a rebuild](mistyped-name-blocks-rebuild.md)
 - [Moving an open trip lost appends](move-loses-appends.md)
 - [`aws s3 mv` lost a closing append](move-loses-closing-append.md)
+- [`s5cmd mv` and `rclone moveto` lost the appends of a trip that was not kept](move-of-large-trip-loses-appends.md)
 - [`aws s3 mv` lost the appends that followed its listing or HEAD](move-trusts-earlier-size.md)
 - [A download of a live object was aborted if its chunks moved during a long wait](moved-chunks-abort-a-delayed-download.md)
 - [`aws s3 sync` missed a change during its previous upload](multipart-date-hides-a-change.md)
@@ -175,9 +175,9 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [One zone header of another drive made a whole drive foreign](one-zone-makes-a-drive-foreign.md)
 - [An open request changed objects after its credentials had become invalid](open-request-outlives-revocation.md)
 - [After one start on old copies, the original drives were stale for ever](original-drives-stay-stale.md)
-- [After many deletions, every new key counted as recently changed](overflowing-marks-delay-new-keys.md)
-- [A restart of targets evicted kept trips that were within their budget](outage-evicts-kept-trips.md)
 - [A late request passed as the retry of another, or as the successor of a late one](other-request-passes-as-retry.md)
+- [A restart of targets evicted kept trips that were within their budget](outage-evicts-kept-trips.md)
+- [After many deletions, every new key counted as recently changed](overflowing-marks-delay-new-keys.md)
 - [A change of a bucket took effect although its 503 named overload](overload-refusal-has-effect.md)
 - [DeleteObjects quoted oversized keys](oversized-delete-key.md)
 - [An overwrite aborted a download, and clients then joined two objects (partly open)](overwrite-aborts-download.md)

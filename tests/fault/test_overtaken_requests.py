@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.faults import list_names, pause_nodes, wait_until_healthy
+from support.known_issues import expect_failure
 from support.operations import SMALL_SHAPE, connect_client
 from support.proxy import run_proxy
 from support.raw_http import RawClient, read_response
@@ -176,6 +177,25 @@ def test_slow_copy_does_not_undo_a_later_write(start_cluster, tmp_path, route):
             time.sleep(0.1)
         assert [read_final_status(connection) for connection in (writing, copying)] == [200, 503]
     assert read_object(s3, BUCKET, "key") == b"later"
+
+
+class RecreatedBucketError(AssertionError):
+    pass
+
+
+@expect_failure(RecreatedBucketError, "late-requests-that-remain")
+def test_late_creation_does_not_undo_the_deletion_of_a_bucket(start_cluster):
+    cluster = start_bucket_cluster(start_cluster)
+    client = Client(cluster, cluster.endpoints[0])
+    request = client.format_request("PUT", "/late", {}, b"")
+    with client.open_connection() as connection:
+        connection.sendall(request[: PROMPT_BYTE_COUNTS["head"]])
+        time.sleep(MIN_RECOGNIZABLE_DELAY_S)
+        assert [client.send_until_definite(method, "/late").status for method in ("PUT", "DELETE")] == [200, 204]
+        connection.sendall(request[PROMPT_BYTE_COUNTS["head"] :])
+        read_response(connection)
+    if client.send_until_definite("HEAD", "/late").status == 200:
+        raise RecreatedBucketError
 
 
 def test_slow_writers_that_begin_together_all_succeed(start_cluster):

@@ -1,0 +1,12 @@
+# Late requests that the check at the commit does not cover
+
+**Found by** reading, while that [check](../overtaken-requests.md) was built. All are open, and none has had an attempt at a fix.
+
+| Request | Why it passes | Effect | Fix to try |
+| --- | --- | --- | --- |
+| CreateBucket | A deleted bucket's definition is gone, and its mark with it. The request only waits for the close | An empty bucket returns | Keep the mark with the name's record of its predecessors |
+| `drain`, `undrain`, `coding` | They name no state. Not tested | A command that a paused controller held may undo a later one | The token of the other commands |
+| Any, 30 minutes after it was overtaken | The later change's mark has expired | A very slow upload replaces a later object | Record in a staged body's entry that it was overtaken |
+| The retry of an overtaken request | Before the finalization, or with only a range's mark, an overtaking cannot be told from a change of another key | As in 0.4.0 | |
+
+**Test.** `test_late_creation_does_not_undo_the_deletion_of_a_bucket` is expected to fail. The others have none.
