@@ -21,7 +21,7 @@ bool is_definite(const Result<pb::RangeResponse>& response) {
 void StagedBodies::add_body(const WriteRequest& write, const WriteRequest& begin, StreamId upload) {
   pb::RangeRequest& request = abort_requests_[&write];
   request.set_key(begin.key);
-  request.set_bucket_generation(begin.bucket_generation);
+  request.set_bucket_generation(UINT64_MAX);  // A refused DeleteBucket may close that of `begin`.
   *request.mutable_abort_upload()->mutable_id() = make_stream_id(upload.version, upload.stream);
   request.mutable_abort_upload()->set_kind(pb::UPLOAD_KIND_BODY);
 }
