@@ -203,6 +203,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A failover assigned ranges to gateways that could not reach etcd](ranges-assigned-to-gateways-without-etcd.md)
 - [Ranges kept returning to a gateway whose link to etcd or the targets dropped large packets](ranges-return-to-stalling-gateway.md)
 - [rclone's defaults cannot download a large, growing trip (a limit)](rclone-refuses-growing-trip.md)
+- [A few seconds of read errors lost acknowledged writes](read-errors-hide-records.md)
 - [The example reader failed when one gateway died](reader-fails-on-gateway-loss.md)
 - [Reads at a partitioned owner prevented its failover](reads-block-a-failover.md)
 - [A range that is only read stays with an owner that can confirm no read (open)](reads-cause-no-failover.md)

@@ -90,6 +90,7 @@ TEST_F(ThreeTargetIdentityTest, OneReplacedDriveNeedsOnlyItsDeclarationAfterARol
   exchange_drive(*targets[1], copy);
   for (Node& node : cluster.get_nodes()) node.process.start_process();
   simulator.run_for(5s);
+  EXPECT_FALSE(run_task(client.get_object(trip)).is_definite());
   run_task(declare_replaced_drives_lost(cluster.get_admin_client()));
   expect_complete_trip();
   expect_healthy_cluster();

@@ -111,6 +111,28 @@ TEST_F(UnreadableBlockTest, OneBlockOnEachOfTwoReplicasIsNotAwaited) {
   append_chunks(1);
 }
 
+// Its log is shorter than the blocks that a scan may omit.
+TEST_F(UnreadableBlockTest, ErrorsOfAllReadsHideNoRecordOfAShortLog) {
+  start_nodes_except({});
+  expect_complete_trip();
+  put_object("short", 100);
+  for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
+  const auto set_read_failure_probability = [&](double probability) {
+    for (Node* target : cluster.get_nodes(Role::kTarget)) {
+      for (SimulatedMedia& drive : target->drives) drive.get_faults().read_failure_probability = probability;
+    }
+  };
+  for (const Role role : {Role::kController, Role::kTarget}) start_nodes(cluster.get_nodes(role));
+  simulator.run_for(3s);
+  set_read_failure_probability(1);
+  start_nodes(cluster.get_nodes(Role::kGateway));
+  simulator.run_for(2s);
+  set_read_failure_probability(0);
+  const auto read_object = [&] { return client.get_object({kMainBucket, "short"}); };
+  EXPECT_EQ(run_task(retry_until_definite("read the object", 10s, read_object)).observation.bytes.size(), 100);
+  expect_complete_trip();
+}
+
 TEST_F(UnreadableBlockTest, ReplicaWithManyIsNotAwaited) {
   add_unreadable_blocks(/*target_index=*/0, /*block_count=*/100);
   start_nodes_except({});
