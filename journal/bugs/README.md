@@ -300,6 +300,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A DELETE or copy with a slow head undid a later write](slow-head-undoes-later-write.md)
 - [A steady, slow reader was disconnected behind a proxy](slow-reader-behind-proxy.md)
 - [A slow first append could not recreate a deleted trip](slow-recreation-is-refused.md)
+- [The check for overtaken requests starved slow clients](slow-requests-starve.md)
 - [Two slow targets caused 507 at 85% full](slow-targets-cause-507.md)
 - [Over TLS, a sender above the minimum rate timed out](slow-tls-sender-times-out.md)
 - [Small writes hide the stall of an owner without etcd (open)](small-writes-hide-a-stall.md)

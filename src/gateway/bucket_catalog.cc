@@ -8,6 +8,7 @@
 #include "gateway/range_client.h"
 #include "protocol/keys.h"
 #include "protocol/state_token.h"
+#include "range/late_request_rule.h"
 
 namespace zonestore {
 namespace {
@@ -126,7 +127,8 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::create_bucket(std::str
   bucket.set_bucket_id(std::max(runtime_.generate_random(), kCatalogBucketId + 1));
   bucket.set_generation(1);
   if (settings.ByteSizeLong() > 0) *bucket.mutable_settings() = std::move(settings);
-  bucket.set_created_ms(runtime_.get_max_unix_time_ms());
+  // It stands in for the marks of the keys in a deleted bucket of this name, so a clock that is ahead must not set it.
+  bucket.set_created_ms(get_start_time_ms(runtime_, kNewClusterVersion));
   bucket.set_mark(std::move(mark));
   return store_bucket(std::move(bucket), /*revision=*/0, std::move(precondition));
 }

@@ -302,14 +302,19 @@ bool LateRequestGuard::is_overtaken_by(const Request& request, const LastChange&
 Result<void> LateRequestGuard::check_order(const Request& request, const LastChange& last, const Risk& risk) {
   const RequestOrigin origin = get_aged_origin(request, runtime_.get_time());
   const bool is_proven = follows_change(request, last);
-  const bool is_request_overtaken = (risk.may_undo || risk.may_join_successor) && is_overtaken_by(request, last);
+  // A substitute, a mark without start times, or one from a clock that was ahead may be later than every real change.
+  // It would refuse every attempt of a slow request, so a retry passes. A presigned one cannot be recognized, and
+  // waits.
+  const bool is_start_exact = last.is_exact &&
+                              is_feature_enabled(request.cluster_version, Feature::kRequestStartTimes) &&
+                              last.mark.get_latest_start_ms() <= get_start_time_ms(runtime_, request.cluster_version);
+  const bool is_request_overtaken = (risk.may_undo || risk.may_join_successor) &&
+                                    (is_start_exact || origin.signed_s != 0) && is_overtaken_by(request, last);
   const bool needs_retry = risk.matches_deleted_trip || is_request_overtaken ||
                            (risk.may_undo && !is_proven && last.causes_refusal &&
                             !has_timely_signature(origin, last.mark, get_mark_time_ms(runtime_)));
-  // A retry shows only that its client waited until the retry's first byte. But a substitute, or a mark without
-  // start times, advances although nothing has overtaken the request, and could refuse every attempt of a long upload.
-  const bool accepts_retry = !is_request_overtaken || !last.is_exact ||
-                             !is_feature_enabled(request.cluster_version, Feature::kRequestStartTimes);
+  // A retry shows only that its client waited until the retry's first byte.
+  const bool accepts_retry = !is_request_overtaken || !is_start_exact;
   if (needs_retry && (!admit_retry(request, /*may_be_slow=*/!risk.matches_deleted_trip) || !accepts_retry)) {
     ZS_PROBE("write.late_request_refused");
     return make_error(ErrorCode::kPossiblyLate, "{}",

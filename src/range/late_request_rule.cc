@@ -91,8 +91,10 @@ KeyMark advance_mark(const KeyMark& previous, const RequestOrigin& origin, const
         static_cast<int32_t>(std::clamp<int64_t>(get_clock_offset_ms(origin, now_ms), INT32_MIN, INT32_MAX));
   }
   if (is_feature_enabled(version, Feature::kRequestStartTimes)) {
+    // No request began in the future, whatever the clock of the previous mark showed.
+    const int64_t max_start_ms = get_start_time_ms(runtime, version);
     const int64_t start_ms =
-        std::max(previous.get_latest_start_ms(), get_start_time_ms(runtime, version) - origin.head_age_ms);
+        std::clamp(previous.get_latest_start_ms(), max_start_ms - origin.head_age_ms, max_start_ms);
     const int64_t lag_ms = std::clamp<int64_t>(mark.changed_ms - start_ms, 0, kMarkLifetimeMs);
     mark.start_lag_ms = static_cast<uint32_t>(lag_ms - (lag_ms % kStartLagUnitMs));
   }

@@ -286,6 +286,24 @@ TEST_F(LateRequestGuardTest, RetryIsRefusedIfItIsOvertakenToo) {
   EXPECT_EQ(put_object("slow", slow), kExecuted);
 }
 
+TEST_F(LateRequestGuardTest, BucketThatIsDatedInTheFutureRefusesNoSlowWriter) {
+  const auto created_s = static_cast<uint32_t>(runtime.get_unix_time_ms() / 1000) + 240;
+  const Delivery slow{
+      .delay = 2s, .head_age = 2s, .is_presigned = true, .has_awaited_close = true, .bucket_created_s = created_s};
+  ASSERT_EQ(append_byte(slow), kExecuted);
+  for (int count = 0; count < 3; ++count) {
+    runtime.run_for(3s);
+    EXPECT_EQ(append_byte({.delay = 2s, .head_age = 2s, .has_awaited_close = true, .bucket_created_s = created_s}),
+              kExecuted);
+  }
+}
+
+TEST_F(LateRequestGuardTest, SlowPresignedRequestOnlyWaitsUntilTheUpgradeIsFinalized) {
+  cluster_version = {.number = 2};
+  ASSERT_EQ(put_object("first", {.delay = 3s, .head_age = 3s, .is_presigned = true}), kExecuted);
+  EXPECT_EQ(put_object("second", {.delay = 3s, .head_age = 3s, .is_presigned = true}), kWaits);
+}
+
 TEST_F(LateRequestGuardTest, SlowWriterOvertakesNoneAndHidesNoEarlierOne) {
   ASSERT_EQ(append_byte(), kExecuted);
   ASSERT_EQ(append_byte({.head_age = 20s}), kExecuted);

@@ -122,10 +122,12 @@ TEST_F(UnreadableBlockTest, ErrorsOfAllReadsHideNoRecordOfAShortLog) {
       for (SimulatedMedia& drive : target->drives) drive.get_faults().read_failure_probability = probability;
     }
   };
-  for (const Role role : {Role::kController, Role::kTarget}) start_nodes(cluster.get_nodes(role));
+  for (Node& node : cluster.get_nodes()) {
+    if (node.role != Role::kGateway) node.process.start_process();
+  }
   simulator.run_for(3s);
   set_read_failure_probability(1);
-  start_nodes(cluster.get_nodes(Role::kGateway));
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) gateway->process.start_process();
   simulator.run_for(2s);
   set_read_failure_probability(0);
   const auto read_object = [&] { return client.get_object({kMainBucket, "short"}); };
