@@ -2,7 +2,7 @@
 """Receives the events of buckets, and stores each of them once in the table `events` of an SQLite database.
 
 It also prints each new event as a line of JSON. If a backlog has overflowed, it lists the affected keys, and stores
-their current state as the event `Listed:Open` or `Listed:Closed`; only that needs the AWS_* environment variables.
+their current state as the event `Listed:Open`, `Listed:Closed` or `Listed:Missing`. Only that needs AWS_* variables.
 The secret that `zonestore webhook add` printed comes from ZONESTORE_WEBHOOK_SECRET.
 """
 
@@ -94,17 +94,30 @@ def list_interval(client: Any, bucket: str, first_key: str, last_key: str) -> It
                 yield entry["Key"]
 
 
+def read_state(client: Any, bucket: str, key: str, sequencer: str) -> Event:
+    try:
+        head = client.head_object(Bucket=bucket, Key=key)
+    except ClientError as error:
+        if error.response["Error"]["Code"] != "404":
+            raise
+        return Event(bucket, key, sequencer, "Listed:Missing", 0, "")
+    name = "Listed:Closed" if "x-zonestore-final" in head["ResponseMetadata"]["HTTPHeaders"] else "Listed:Open"
+    return Event(bucket, key, sequencer, name, head["ContentLength"], head["ETag"].strip('"'))
+
+
 def store_interval(store: EventStore, client: Any, interval: list[str]) -> None:
     bucket, first_key, last_key, sequencer = interval
-    for key in list_interval(client, bucket, first_key, last_key):
-        try:
-            head = client.head_object(Bucket=bucket, Key=key)
-        except ClientError as error:
-            if error.response["Error"]["Code"] != "404":
-                raise
-            continue
-        name = "Listed:Closed" if "x-zonestore-final" in head["ResponseMetadata"]["HTTPHeaders"] else "Listed:Open"
-        store.add_events([Event(bucket, key, sequencer, name, head["ContentLength"], head["ETag"].strip('"'))])
+    with contextlib.suppress(client.exceptions.NoSuchBucket):
+        for key in list_interval(client, bucket, first_key, last_key):
+            store.add_events([read_state(client, bucket, key, sequencer)])
+    # The keys that the listing has not returned. SQLite takes `name` from the row with the maximum.
+    query = (
+        "SELECT key, name, MAX(sequencer) FROM events WHERE bucket = ? AND key BETWEEN ? AND ? GROUP BY key "
+        "HAVING MAX(sequencer) < ?"
+    )
+    for key, name, _ in store.execute_statement(query, *interval):
+        if not name.endswith((":Delete", ":Missing")):
+            store.add_events([read_state(client, bucket, key, sequencer)])
 
 
 def store_dropped_intervals(store: EventStore) -> None:
@@ -112,9 +125,7 @@ def store_dropped_intervals(store: EventStore) -> None:
     while True:
         for row_id, *interval in store.execute_statement("SELECT rowid, * FROM dropped"):
             try:
-                client = boto3.client("s3")
-                with contextlib.suppress(client.exceptions.NoSuchBucket):
-                    store_interval(store, client, interval)
+                store_interval(store, boto3.client("s3"), interval)
                 store.execute_statement("DELETE FROM dropped WHERE rowid = ?", row_id)
             except (BotoCoreError, ClientError) as error:
                 print(f"cannot list the keys of dropped events: {error}", file=sys.stderr)

@@ -3,7 +3,8 @@
 
 The uploader keeps no state: the object's size is the position to resume from. Run it periodically while the recording
 grows, and with --final once it is complete. The endpoint and credentials come from the AWS_* environment variables.
-If the bucket's --close-after has closed the trip at N bytes, the rest of the recording goes to the key KEY.from-N.
+If the bucket's --close-after has closed the trip at N bytes, the rest of the recording goes to the key KEY.from-N,
+followed by KEY's extension, so that the same prefix and suffix filters select it.
 It exits with 0 only if these trips together equal the recording and, with --final, are closed.
 """
 
@@ -14,7 +15,7 @@ import random
 import time
 import zlib
 from http import HTTPStatus
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import Any, BinaryIO
 from urllib.parse import urlsplit
 
@@ -161,6 +162,12 @@ def upload_trip(client: Any, bucket: str, key: str, recording: BinaryIO, start: 
             return size, size < recorded_size
 
 
+def find_continuation_key(client: Any, bucket: str, key: str, start: int) -> str:
+    """Release 0.4.0's uploader omitted the extension, and a trip that it has started is continued."""
+    stem, extension = f"{key}.from-{start}", PurePosixPath(key).suffix
+    return stem if extension and head_trip(client, bucket, stem)["ContentLength"] > 0 else stem + extension
+
+
 def upload_recording(path: Path, bucket: str, key: str, is_complete: bool, follows_owner: bool = False) -> None:
     client = boto3.client("s3", config=Config(retries={"mode": "standard", "total_max_attempts": MAX_ATTEMPT_COUNT}))
     GenerationCondition(client)
@@ -174,7 +181,7 @@ def upload_recording(path: Path, bucket: str, key: str, is_complete: bool, follo
                 raise SystemExit(f"{bucket}/{trip_key} is closed and empty: use another key")
             print(f"{bucket}/{trip_key} is closed at {size} bytes")
             start += size
-            trip_key = f"{key}.from-{start}"
+            trip_key = find_continuation_key(client, bucket, key, start)
             size, has_successor = upload_trip(client, bucket, trip_key, recording, start)
     if is_complete:
         client.meta.events.register("before-sign.s3.PutObject", add_final_header)

@@ -116,6 +116,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [benchmark-rows.md](benchmark-rows.md) | Rows for links, defaults, large bodies and backlogs, and their figures for 0.3.0 |
 | | [quotas.md](quotas.md) | Counting usage on demand, and a bound on a quota's overshoot without a timer |
 | | [events.md](events.md) | Events in the mutation's own record, their bounded backlog, and closing idle trips only in writable time |
+| | [refused-appends.md](refused-appends.md) | Why a refused append restarts the idle time of its own trip |
 | | [sts.md](sts.md) | Credentials over STS, policies, and revoking a session without a clock |
 | | [revocation-delivery.md](revocation-delivery.md) | Revocations without etcd, after a pause, and with a stuck thread |
 | | [safe-defaults.md](safe-defaults.md) | Revocations, changing the cluster secret, HAProxy and host resources |

@@ -49,7 +49,7 @@ Serving SQS from the gateways was rejected unbuilt: a `ReceiveMessage` would hav
 Each webhook of a bucket has its own limit, so that one which is down drops no event of another.
 
 A dropped event stays in its log record, with a flag. Applying it widens a summary in the manifest. That is idempotent, as a manifest that is ahead of its LSN requires, and so the summary has no count.
-A summary as an index entry would have needed a lookup during replay, or state at planning time. After a split both halves deliver it.
+A summary as an index entry would have needed a lookup during replay, or state at planning time. After a split each half delivers [its part](bugs/summary-covers-other-range.md).
 
 A deletion needs no admission, but its event replaces the index entry that it frees. So a range's backlog also has a budget of bytes, of at least a sixteenth of a zone: 64 MiB in production, or 700,000 events.
 
@@ -86,7 +86,7 @@ The first version dated each sample by the lower bound of the Unix time. That ad
 It finds the trips by a scan, like lifecycle rules. A set of open trips in memory would be exact to the second, but needs a hook in each append.
 A scan of production's 6.5 million objects per range takes 260 s, so one every 5 s would never have ended. No trip can become due before the oldest open one of the last scan, which leaves about one scan per duration and per dead vehicle.
 
-Refusals for a quota do count as idle time. Otherwise one customer could keep the trips of the whole range open.
+In 0.4.0, refusals for a quota counted as idle time, so that one customer could not keep the trips of the whole range open. [A refusal now restarts the time of its own trip](refused-appends.md).
 
 ## The checker
 

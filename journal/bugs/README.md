@@ -25,6 +25,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [SIGHUP and check-config accepted a certificate without the node's own address](certificate-without-own-address.md)
 - [The simulator began new faults before a damaged replica was repaired](checker-counts-a-hedged-duplicate.md)
 - [The cleanup of deleted buckets delayed one thread's bucket cache](cleanup-delays-bucket-cache.md)
+- [Clocks that jumped together expired objects, and closed live trips](clock-jump-expires-objects.md)
 - [DeleteObjects of recent keys was limited to 26 requests per second and thread](close-wait-limits-delete-objects.md)
 - [The wait for a client's close starved conditional writers](close-wait-starves-writers.md)
 - [Append-only credentials recreated a trip that had only been closed](closed-upload-has-no-tombstone.md)
@@ -34,6 +35,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The controllers' compaction aborted their own load of the roots](compaction-aborts-root-load.md)
 - [A part from another object disabled the check of a self-copy](concatenation-loses-append.md)
 - [Concurrent removals of holds used up a full cluster's reserve](concurrent-removals-block-deletes.md)
+- [The rest of an interrupted trip matched no suffix filter](continued-trip-has-no-event.md)
 - [A controller whose link dropped large packets completed no failover](controller-behind-mtu-black-hole.md)
 - [A controller that could not do its work kept its term](controller-keeps-term-without-nodes.md)
 - [A controller that receives no large packets from etcd keeps its term (open)](controller-misses-large-etcd-replies.md)
@@ -81,6 +83,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [With etcd 3.6, a learner failed calls](etcd-learner-fails-calls.md)
 - [A failed allocation ended a process without a message](failed-allocation-has-no-message.md)
 - [Failed uploads kept their quota's reservations for five minutes](failed-upload-keeps-reservation.md)
+- [One failed webhook dropped the events of all others in its range](failed-webhook-drops-other-events.md)
 - [Reads stopped after a failover with two usable failure domains (partly open)](failover-needs-three-domains.md)
 - [Targets with few zones refuse writes below 85%](few-zones-refuse-writes.md)
 - [A complete upload by ffmpeg was discarded](ffmpeg-upload-is-discarded.md)
@@ -91,6 +94,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A rehearsal on a copy of etcd by `--force-new-cluster` reached the live nodes](forced-etcd-copy-reaches-live-nodes.md)
 - [After `--force-new-cluster`, etcd's members can differ, and the status named a remedy that failed](forced-etcd-members-diverge.md)
 - [A foreign or unopened drive excused the only current replica](foreign-drive-excuses-a-replica.md)
+- [A full cluster closed the trips of vehicles that kept retrying](full-cluster-closes-live-trips.md)
 - [After the rebuild of a full cluster, only one key could be enabled](full-cluster-refuses-key-enable.md)
 - [A full cluster refused the lifecycle rule that would free it](full-cluster-refuses-lifecycle-rule.md)
 - [A full cluster could not record a revocation, so a rebuild undid it](full-cluster-refuses-revocations.md)
@@ -138,6 +142,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A target that started as a rebuild ended refused its own drive](late-target-refuses-its-drive.md)
 - [Options read a number with a leading zero as octal](leading-zero-is-octal.md)
 - [A leased dead segment kept a stale drive](leased-segment-keeps-a-stale-drive.md)
+- [An outage of the quotas' ledger closed live trips](ledger-outage-closes-live-trips.md)
 - [The lifecycle scan stalled a range with many deleted trips](lifecycle-scan-of-deleted-trips.md)
 - [ListBuckets parsed and copied the settings of every bucket](list-buckets-copies-settings.md)
 - [A listing across many deleted trips timed out](listing-of-deleted-trips-times-out.md)
@@ -162,6 +167,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [After a change of term, responses did not name the owner](new-term-omits-owner-names.md)
 - [Behind nginx, an abandoned append followed a later DELETE](nginx-executes-abandoned-append.md)
 - [nginx executed a mutation twice when a gateway died](nginx-repeats-mutations.md)
+- [A notification filter in S3's encoding selected nothing](notification-filter-is-not-decoded.md)
 - [`s3:ListBucket` on an object's ARN allowed listings](object-arn-grants-listing.md)
 - [A zone that went offline during the mount failed its drive](offline-zone-fails-the-mount.md)
 - [Empty zones that go offline count as free (open)](offline-zones-count-as-free.md)
@@ -179,6 +185,11 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A restart of targets evicted kept trips that were within their budget](outage-evicts-kept-trips.md)
 - [After many deletions, every new key counted as recently changed](overflowing-marks-delay-new-keys.md)
 - [A change of a bucket took effect although its 503 named overload](overload-refusal-has-effect.md)
+- [After many deletions, every new key counted as recently changed](overflowing-marks-delay-new-keys.md)
+- [A restart of targets evicted kept trips that were within their budget](outage-evicts-kept-trips.md)
+- [Another bucket postponed the closing of idle trips](other-bucket-postpones-closing.md)
+- [A late request passed as the retry of another, or as the successor of a late one](other-request-passes-as-retry.md)
+- [After many deletions, every new key counted as recently changed](overflowing-marks-delay-new-keys.md)
 - [DeleteObjects quoted oversized keys](oversized-delete-key.md)
 - [An overwrite aborted a download, and clients then joined two objects (partly open)](overwrite-aborts-download.md)
 - [A rebuild took a cluster's own drives for several clusters](own-drives-are-several-clusters.md)
@@ -215,6 +226,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A rebuild believed two rolled-back replicas while the third was absent](rebuild-believes-two-rollbacks.md)
 - [With a target of version 0.2.0, a rebuild fails late and blames unmounted drives](rebuild-blames-mounts-for-old-target.md)
 - [A rebuild says that a restarting target runs a version before 0.3.0](rebuild-calls-restarting-target-old.md)
+- [A rebuild of etcd closed every live trip](rebuild-closes-live-trips.md)
 - [A rebuild demanded targets that were drained and removed](rebuild-demands-removed-targets.md)
 - [A rebuild restored only 1,000 revocations](rebuild-forgets-revocations.md)
 - [After a rebuild, deferred replicas of an absent target were never repaired](rebuild-misses-target-of-backing-replicas.md)
@@ -227,6 +239,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A rebuild with an outdated `--targets` erased acknowledged writes (a limit)](rebuild-with-outdated-count.md)
 - [A rebuild whose drives had no list of targets believed too low a count](rebuild-without-a-list-believes-the-count.md)
 - [A recreated bucket forgot its deleted trips (one refusal remains open)](recreated-bucket-forgets-trips.md)
+- [A recreated bucket's events overtook the backlog of its predecessor](recreated-bucket-reorders-events.md)
 - [The refusal of a large write lacked the generation](refusal-lacks-generation.md)
 - [A first append that got 400 delayed the key's next trip](refused-append-blocks-next-trip.md)
 - [A refused append changed the object's date](refused-append-changes-date.md)
@@ -246,6 +259,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Removed drives counted as missing in a rebuild](removed-drives-block-rebuild.md)
 - [Removing holds or tags, or completing uploads, used up a full cluster's reserve](removed-holds-block-deletes.md)
 - [A removed or displaced node stayed ready](removed-node-stays-ready.md)
+- [A webhook could be removed while a configuration named it](removed-webhook-stays-in-use.md)
 - [No log named the renamed drive file that kept a stale drive](renamed-drive-file-is-not-logged.md)
 - [The upgrade from 0.1.0 refused the last renamed failure domain](renamed-failure-domains-refused.md)
 - [A repair that could not fit filled the smallest failure domain](repair-fills-the-smallest-domain.md)
@@ -259,6 +273,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [After most gateways had crashed, every later failover waited 5 s](repeated-wait-for-crashed-gateways.md)
 - [A replaced part kept its space until the upload ended](replaced-part-keeps-space.md)
 - [A reservation in another range caused a final 403](reservation-in-other-range-gives-403.md)
+- [A replaced URL still received new events](replaced-webhook-receives-events.md)
 - [Responses were not XML 1.0](responses-not-xml.md)
 - [A restart forgot reported damage](restart-forgets-damage.md)
 - [The restore accepted a damaged backup](restore-accepts-damaged-backup.md)
@@ -323,6 +338,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A gateway that is starved of CPU made writes wait over 10 s](starved-gateway-keeps-ranges.md)
 - [StatusFiguresTest failed on one seed in a hundred](status-figures-test.md)
 - [The status does not name a hung drive for 30 s (open)](status-hides-a-hung-drive.md)
+- [After a split, a summary of dropped events had another range's sequencer](summary-covers-other-range.md)
 - [A suspended owner dated writes early, so they expired early](suspended-owner-dates-writes-early.md)
 - [A suspended owner executed a delayed mutation](suspended-owner-executes-late-mutation.md)
 - [Hundreds of lifecycle rules by tag caused continual failovers](tag-rules-stall-the-owner.md)
@@ -337,6 +353,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [One transient NVMe status failed a ZNS drive](transient-nvme-status-fails-a-drive.md)
 - [Different trips had the same ETag, so `s3cmd sync` mixed up their bytes](trips-share-an-etag.md)
 - [Two clocks that were ahead, among 12, expired new objects](two-fast-clocks-expire-objects.md)
+- [Unanswered DNS queries for a webhook kept a gateway from reconnecting to its targets](unanswered-lookups-block-connections.md)
 - [A delete that permitted an erasure was dropped afterwards](undecided-delete-permits-an-erasure.md)
 - [A repair that permitted an erasure was dropped afterwards](undecided-repair-permits-an-erasure.md)
 - [A target that the controllers did not hear kept its replicas for ever](unheard-target-hides-lost-drive.md)

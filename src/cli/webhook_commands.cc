@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "cli/gateway_call.h"
 #include "cluster/cluster_record.h"
+#include "events/webhook_cache.h"
 #include "protocol/cluster_version.h"
 #include "protocol/webhook_methods.h"
 #include "s3/events/webhook_client.h"
@@ -70,6 +71,8 @@ Task<Result<void>> add_webhook(NodeEnvironment environment, WebhookOptions optio
   ZS_CO_TRY(validate_webhook(webhook));
   ZS_CO_TRY(co_await check_cluster_feature(environment.coordinator, Feature::kEvents));
   ZS_CO_ASSIGN(const pb::Webhook stored, co_await call_any_gateway(environment, kAddWebhook, request));
+  // A replacement keeps the id.
+  if (stored.id() != webhook.id()) co_await environment.runtime.sleep_for(WebhookCache::kMaxAge);
   if (as_json) {
     Json json = convert_webhook(stored);
     json["secret"] = stored.secret();
@@ -106,6 +109,7 @@ Task<Result<void>> remove_webhook(NodeEnvironment environment, std::string name)
   pb::RemoveWebhookRequest request;
   request.set_name(name);
   ZS_CO_TRY(co_await call_any_gateway(environment, kRemoveWebhook, request));
+  co_await environment.runtime.sleep_for(WebhookCache::kMaxAge);
   fmt::print("Removed webhook={}. Its undelivered events are discarded.\n", name);
   co_return {};
 }

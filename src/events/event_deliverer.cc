@@ -26,6 +26,7 @@ constexpr size_t kMaxReportedErrorSize = 256;
 
 Task<> EventDeliverer::run() {
   co_await backlog_.load_queues(runtime_, range_.get_root().interval());
+  has_loaded_queues_ = true;
   TaskScope scope;
   while (sender_ != nullptr) {
     for (auto& [id, queue] : backlog_.get_queues()) {
@@ -40,6 +41,7 @@ Task<> EventDeliverer::deliver_queue(EventBacklog::QueueId id, EventQueue& queue
   size_t max_event_count = kMaxBatchEventCount;
   Duration retry_delay = kMinRetryDelay;
   TaskScope removal;
+  co_await wait_for_predecessors(id, delivery);
   while (true) {
     while (queue.get_event_count() == 0 && !delivery.has_unsent_drops(queue)) co_await queue.changed.wait();
     const TimePoint start_time = runtime_.get_time();
@@ -72,6 +74,29 @@ Task<> EventDeliverer::deliver_queue(EventBacklog::QueueId id, EventQueue& queue
   }
 }
 
+// A key's events are in order across the buckets of one name too, although those are in different ranges.
+Task<> EventDeliverer::wait_for_predecessors(const EventBacklog::QueueId& id, Delivery& delivery) {
+  const auto bucket_ids = range_.get_bucket_policy(id.first).events().predecessor_bucket_ids();
+  for (const uint64_t bucket_id : bucket_ids) {
+    if (bucket_id == id.first) continue;  // Its deletion was cancelled.
+    for (Duration delay = kMinRetryDelay; co_await poller_.may_have_backlog(bucket_id, id.second);
+         delay = std::min(2 * delay, kMaxRetryDelay)) {
+      ZS_PROBE("events.predecessor_awaited");
+      delivery.error = "the events of a deleted bucket of this name are delivered first";
+      co_await runtime_.sleep_for(delay + draw_jitter(runtime_, delay / 4));
+    }
+  }
+  delivery.error.clear();
+}
+
+bool EventDeliverer::may_have_backlog(uint64_t bucket_id, std::string_view webhook) const {
+  return !has_loaded_queues_ || std::ranges::any_of(backlog_.get_queues(), [&](const auto& entry) {
+    const auto& [id, queue] = entry;
+    return id.first == bucket_id && (webhook.empty() || id.second == webhook) &&
+           (queue.get_event_count() > 0 || queue.dropped);
+  });
+}
+
 EventBatch EventDeliverer::make_batch(uint64_t bucket_id, EventQueue& queue, const Delivery& delivery,
                                       size_t max_event_count) const {
   const pb::BucketPolicy& policy = range_.get_bucket_policy(bucket_id);
@@ -90,6 +115,7 @@ EventBatch EventDeliverer::make_batch(uint64_t bucket_id, EventQueue& queue, con
       (batch.elements.empty() || batch.elements.front().event.sequence() >
                                      std::max(queue.dropped->first_sequence(), delivery.sent_dropped_sequence)))
     batch.dropped = queue.dropped;
+  if (batch.dropped && batch.elements.size() == kMaxBatchEventCount) batch.elements.pop_back();
   return batch;
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "events/backlog_poller.h"
 #include "events/event_sender.h"
 #include "events/webhook_cache.h"
 #include "range/event_backlog.h"
@@ -14,12 +15,19 @@ namespace zonestore {
 // A log record removes a batch after its acknowledgement, so the next owner repeats at most the last two.
 class EventDeliverer {
  public:
-  EventDeliverer(Runtime& runtime, Range& range, WebhookCache& webhooks, EventSender* sender)
-      : runtime_(runtime), range_(range), backlog_(range.get_event_backlog()), webhooks_(webhooks), sender_(sender) {}
+  EventDeliverer(Runtime& runtime, Range& range, WebhookCache& webhooks, EventSender* sender, BacklogPoller poller)
+      : runtime_(runtime),
+        range_(range),
+        backlog_(range.get_event_backlog()),
+        webhooks_(webhooks),
+        sender_(sender),
+        poller_(poller) {}
 
   // Runs until it is cancelled. Without a sender, it only counts the events.
   Task<> run();
   void fill_report(pb::RangeReport& report) const;
+  // Answers a BacklogPoller.
+  bool may_have_backlog(uint64_t bucket_id, std::string_view webhook) const;
 
  private:
   struct Delivery {
@@ -32,6 +40,7 @@ class EventDeliverer {
   };
 
   Task<> deliver_queue(EventBacklog::QueueId id, EventQueue& queue, Delivery& delivery);
+  Task<> wait_for_predecessors(const EventBacklog::QueueId& id, Delivery& delivery);
   EventBatch make_batch(uint64_t bucket_id, EventQueue& queue, const Delivery& delivery, size_t max_event_count) const;
   Task<Result<void>> send_batch(const EventBacklog::QueueId& id, const EventBatch& batch);
   Task<> remove_batch(EventBatch batch);
@@ -41,6 +50,8 @@ class EventDeliverer {
   EventBacklog& backlog_;
   WebhookCache& webhooks_;
   EventSender* sender_;
+  const BacklogPoller poller_;
+  bool has_loaded_queues_ = false;
   std::map<EventBacklog::QueueId, Delivery> deliveries_;
 };
 

@@ -7,7 +7,6 @@
 namespace zonestore {
 namespace {
 
-constexpr Duration kMaxAge = 1s;
 // The webhooks are in the first range, whose failover must not stop the deliveries of the others.
 constexpr Duration kMaxRefreshWait = 250ms;
 

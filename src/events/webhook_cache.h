@@ -13,9 +13,12 @@ namespace zonestore {
 // The webhooks, for all the ranges of one gateway thread. It reads them only while events are delivered.
 class WebhookCache {
  public:
+  // A command that changes a webhook returns only after this long.
+  static constexpr Duration kMaxAge = 1s;
+
   explicit WebhookCache(Runtime& runtime) : runtime_(runtime) {}
 
-  // The result may be a second old, or older while reads fail.
+  // The result may be kMaxAge old, or older while reads fail.
   // Errors: kNotFound, only from a read that started after the call; kUnavailable.
   Task<Result<pb::Webhook>> find_webhook(std::string reference);
   // The reads are calls of `read_webhooks` in this task. Never ends.

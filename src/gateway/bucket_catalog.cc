@@ -13,6 +13,8 @@
 namespace zonestore {
 namespace {
 
+constexpr const char* kWebhookFenceKey = "/zonestore/webhook-fence";
+
 constexpr Duration kDeletionGracePeriod = 100ms;
 constexpr uint32_t kRemovalKeyCount = 256;  // They are never deleted, so names share them.
 constexpr size_t kMaxConcurrentRecordings = 32;
@@ -136,13 +138,26 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::create_bucket(std::str
 Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::update_settings(std::string name,
                                                                           std::function<void(pb::Bucket&)> modify,
                                                                           Precondition precondition,
-                                                                          std::optional<uint64_t> max_lifecycle_bytes) {
+                                                                          std::optional<uint64_t> max_lifecycle_bytes,
+                                                                          std::optional<int64_t> webhook_fence) {
   const auto modify_settings = [modify = std::move(modify)](pb::Bucket& bucket) {
     modify(bucket);
     bucket.set_settings_version(bucket.settings_version() + 1);
     return true;
   };
-  return modify_bucket(std::move(name), modify_settings, std::move(precondition), max_lifecycle_bytes);
+  return modify_bucket(std::move(name), modify_settings, std::move(precondition), max_lifecycle_bytes, webhook_fence);
+}
+
+Task<Result<int64_t>> BucketCatalog::read_webhook_fence() {
+  const Result<CoordinatorEntry> fence = co_await coordinator_.read_key(kWebhookFenceKey);
+  if (!fence) co_return make_read_error(fence.error());
+  co_return fence->revision;
+}
+
+Task<Result<void>> BucketCatalog::raise_webhook_fence() {
+  const Result<int64_t> revision = co_await coordinator_.commit_transaction({.writes = {{kWebhookFenceKey, "1"}}});
+  if (revision) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "cannot write to etcd: {}", revision.error().message);
 }
 
 Task<Result<void>> BucketCatalog::remove_bucket(BucketPointer closed,
@@ -279,17 +294,25 @@ Task<Result<BucketCatalog::Entry>> BucketCatalog::read_entry_in_turn(std::string
 Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::modify_bucket(std::string name,
                                                                         std::function<bool(pb::Bucket&)> modify,
                                                                         Precondition precondition,
-                                                                        std::optional<uint64_t> max_lifecycle_bytes) {
+                                                                        std::optional<uint64_t> max_lifecycle_bytes,
+                                                                        std::optional<int64_t> webhook_fence) {
   while (true) {
     ZS_CO_ASSIGN(const Entry entry, co_await read_entry(name));
     pb::Bucket bucket = *entry.bucket;
     if (!modify(bucket)) co_return entry.bucket;
-    std::optional<int64_t> catalog_revision;
+    std::vector<CoordinatorTransaction::Comparison> comparisons;
     if (max_lifecycle_bytes) {
-      ZS_CO_ASSIGN(catalog_revision, co_await check_lifecycle_bytes(bucket, *max_lifecycle_bytes));
+      ZS_CO_ASSIGN(const int64_t catalog_revision, co_await check_lifecycle_bytes(bucket, *max_lifecycle_bytes));
+      comparisons.push_back({kCatalogRevisionKey, catalog_revision});
+    }
+    if (webhook_fence) {
+      ZS_CO_ASSIGN(const int64_t current_fence, co_await read_webhook_fence());
+      if (current_fence != *webhook_fence)
+        co_return make_error(ErrorCode::kUnavailable, "a webhook is being removed; repeat the request");
+      comparisons.push_back({kWebhookFenceKey, current_fence});
     }
     Result<BucketPointer> stored =
-        co_await store_bucket(std::move(bucket), entry.revision, precondition, catalog_revision);
+        co_await store_bucket(std::move(bucket), entry.revision, precondition, std::move(comparisons));
     if (!has_error(stored, ErrorCode::kConflict) || has_state_token(stored.error())) co_return stored;
   }
 }
@@ -310,9 +333,9 @@ Task<Result<int64_t>> BucketCatalog::check_lifecycle_bytes(const pb::Bucket& cha
       max_lifecycle_bytes);
 }
 
-Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::store_bucket(pb::Bucket bucket, int64_t revision,
-                                                                       Precondition precondition,
-                                                                       std::optional<int64_t> catalog_revision) {
+Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::store_bucket(
+    pb::Bucket bucket, int64_t revision, Precondition precondition,
+    std::vector<CoordinatorTransaction::Comparison> comparisons) {
   const uint64_t read_number = ++read_count_;
   CoordinatorEntry stored{.key = make_bucket_key(bucket.name())};
   CoordinatorTransaction transaction{.comparisons = {{stored.key, revision}}};
@@ -335,7 +358,7 @@ Task<Result<BucketCatalog::BucketPointer>> BucketCatalog::store_bucket(pb::Bucke
   }
   stored.value = bucket.SerializeAsString();
   transaction.writes.push_back({stored.key, stored.value});
-  if (catalog_revision) transaction.comparisons.push_back({kCatalogRevisionKey, *catalog_revision});
+  transaction.comparisons.insert(transaction.comparisons.end(), comparisons.begin(), comparisons.end());
   ZS_CO_ASSIGN(stored.revision, co_await commit_change(std::move(transaction), std::move(precondition)));
   ZS_CO_ASSIGN(const Entry entry, cache_entry(stored, read_number));
   co_return entry.bucket;

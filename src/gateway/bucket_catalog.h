@@ -45,9 +45,14 @@ class BucketCatalog {
   // Errors: kConflict if the bucket exists, or may have been removed during the call.
   Task<Result<BucketPointer>> create_bucket(std::string name, pb::BucketSettings settings, std::string mark,
                                             Precondition precondition);
-  // Errors: kNoSpace if the settings of all buckets with lifecycle rules would exceed `max_lifecycle_bytes`.
+  // Errors: kNoSpace if the settings of all buckets with lifecycle rules would exceed `max_lifecycle_bytes`;
+  // kUnavailable if raise_webhook_fence() has been called since read_webhook_fence() returned `webhook_fence`.
   Task<Result<BucketPointer>> update_settings(std::string name, std::function<void(pb::Bucket&)> modify,
-                                              Precondition precondition, std::optional<uint64_t> max_lifecycle_bytes);
+                                              Precondition precondition, std::optional<uint64_t> max_lifecycle_bytes,
+                                              std::optional<int64_t> webhook_fence);
+  // See WebhookRegistry::claim_webhooks().
+  Task<Result<int64_t>> read_webhook_fence();
+  Task<Result<void>> raise_webhook_fence();
   // `check_removal` is a Precondition that gets the stored definition.
   // Requires: every range has closed `closed`. Errors: kConflict if a request has reopened it.
   Task<Result<void>> remove_bucket(BucketPointer closed, std::function<Result<void>(const pb::Bucket&)> check_removal);
@@ -91,11 +96,12 @@ class BucketCatalog {
   // Stores the result of `modify`, unless it returns false.
   Task<Result<BucketPointer>> modify_bucket(std::string name, std::function<bool(pb::Bucket&)> modify,
                                             Precondition precondition = {},
-                                            std::optional<uint64_t> max_lifecycle_bytes = {});
+                                            std::optional<uint64_t> max_lifecycle_bytes = {},
+                                            std::optional<int64_t> webhook_fence = {});
   // Returns the revision of kCatalogRevisionKey for which the result holds.
   Task<Result<int64_t>> check_lifecycle_bytes(const pb::Bucket& changed, uint64_t max_lifecycle_bytes);
   Task<Result<BucketPointer>> store_bucket(pb::Bucket bucket, int64_t revision, Precondition precondition,
-                                           std::optional<int64_t> catalog_revision = {});
+                                           std::vector<CoordinatorTransaction::Comparison> comparisons = {});
   Result<Entry> cache_entry(const CoordinatorEntry& stored, uint64_t read_number);
   // A read that a later read_all_entries() has overtaken may undo its effect, so the next refresh repeats that.
   void note_finished_read(uint64_t read_number) {

@@ -76,12 +76,15 @@ Task<Result<void>> BucketManager::update_bucket(std::string name, std::function<
   ZS_CO_TRY(check_state_token(state_token, compute_state_token(*current)));
   pb::BucketSettings settings = current->settings();
   modify(settings);
+  std::optional<int64_t> webhook_fence;
   if (has_unresolved_rules(settings)) {
-    ZS_CO_ASSIGN(const pb::WebhookList webhooks, co_await webhooks_.list_webhooks());
-    ZS_CO_TRY(resolve_rules(webhooks, settings));
-    modify = [set_rules = std::move(modify), rules = settings.events().rules()](pb::BucketSettings& changed) {
+    ZS_CO_ASSIGN(webhook_fence, co_await webhooks_.claim_webhooks(settings));
+    ZS_CO_ASSIGN(const std::vector<uint64_t> predecessor_ids, co_await predecessors_.list_bucket_ids(name));
+    settings.mutable_events()->mutable_predecessor_bucket_ids()->Assign(predecessor_ids.begin(), predecessor_ids.end());
+    modify = [set_rules = std::move(modify), events = settings.events()](pb::BucketSettings& changed) {
       set_rules(changed);
-      *changed.mutable_events()->mutable_rules() = rules;
+      *changed.mutable_events()->mutable_rules() = events.rules();
+      *changed.mutable_events()->mutable_predecessor_bucket_ids() = events.predecessor_bucket_ids();
     };
   }
   std::optional<uint64_t> max_lifecycle_bytes;
@@ -105,8 +108,8 @@ Task<Result<void>> BucketManager::update_bucket(std::string name, std::function<
     ZS_TRY(incarnation_.check_caller(caller));
     return order_guard_.check_order(previous, caller);
   };
-  const auto updated =
-      co_await catalog_.update_settings(std::move(name), modify_bucket, check_change, max_lifecycle_bytes);
+  const auto updated = co_await catalog_.update_settings(std::move(name), modify_bucket, check_change,
+                                                         max_lifecycle_bytes, webhook_fence);
   if (!updated) co_return co_await order_guard_.report_error(updated.error(), caller);
   const BucketCatalog::BucketPointer& bucket = *updated;
   Result<void> completion = co_await record_bucket(bucket);
@@ -129,6 +132,7 @@ Task<Result<void>> BucketManager::delete_bucket(std::string name, const Caller* 
     // The next request would reopen the earlier ranges too, but an outage may prevent that by then.
     if (has_error(closed, ErrorCode::kBucketNotEmpty)) co_await record_bucket(bucket);
     ZS_CO_TRY(closed);
+    ZS_CO_TRY(co_await predecessors_.record_backlog(*bucket));
     const auto check_removal = [&](const pb::Bucket& stored) -> Result<void> {
       ZS_TRY(incarnation_.check_caller(caller));
       return order_guard_.check_order(stored, caller);

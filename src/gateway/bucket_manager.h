@@ -2,6 +2,7 @@
 
 #include "gateway/bucket_catalog.h"
 #include "gateway/bucket_order_guard.h"
+#include "gateway/predecessor_backlogs.h"
 #include "gateway/range_client.h"
 #include "gateway/webhook_registry.h"
 #include "segment/target_monitor.h"
@@ -12,14 +13,15 @@ namespace zonestore {
 class BucketManager {
  public:
   BucketManager(NodeEnvironment environment, ClusterView& view, BucketCatalog& catalog, RangeClient& ranges,
-                Incarnation& incarnation, const TargetMonitor& targets, WebhookRegistry& webhooks)
+                Incarnation& incarnation, const TargetMonitor& targets, WebhookRegistry& webhooks, RecordStore& records)
       : environment_(environment),
         view_(view),
         catalog_(catalog),
         ranges_(ranges),
         incarnation_(incarnation),
         targets_(targets),
-        webhooks_(webhooks) {}
+        webhooks_(webhooks),
+        predecessors_(records, {environment.transport, view}) {}
 
   Task<Result<void>> create_bucket(std::string name, pb::BucketSettings settings, const Caller* caller);
   // Returns only settings that a rebuild of etcd would restore.
@@ -60,6 +62,7 @@ class BucketManager {
   Incarnation& incarnation_;
   const TargetMonitor& targets_;
   WebhookRegistry& webhooks_;
+  PredecessorBacklogs predecessors_;
   BucketOrderGuard order_guard_{environment_.runtime, view_};
 };
 

@@ -44,7 +44,7 @@ struct GatewayNode::Components {
   BucketCatalog catalog{runtime, environment.coordinator, ranges};
   SystemRecords system_records{environment, membership, ranges, targets};
   WebhookRegistry webhooks{system_records, catalog};
-  BucketManager buckets{environment, membership, catalog, ranges, incarnation, targets, webhooks};
+  BucketManager buckets{environment, membership, catalog, ranges, incarnation, targets, webhooks, system_records};
   KeptObjectService kept_objects{runtime, membership, catalog, buckets, ranges};
   QuotaService quotas{environment, membership, catalog, system_records};
   ChunkCache chunk_cache{config.chunk_cache_bytes};

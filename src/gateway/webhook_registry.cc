@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
 #include "events/webhook_reference.h"
 #include "protocol/state_token.h"
 #include "protocol/webhook_methods.h"
@@ -14,14 +15,7 @@ constexpr size_t kMaxListBytes = size_t{32} << 10;
 
 bool is_unresolved(const pb::NotificationRule& rule) { return !rule.webhook().contains(kWebhookIdSeparator); }
 
-}  // namespace
-
-bool has_unresolved_rules(const pb::BucketSettings& settings) {
-  return std::ranges::any_of(settings.events().rules(), is_unresolved);
-}
-
-Result<void> resolve_rules(const pb::WebhookList& list, pb::BucketSettings& settings) {
-  if (!has_unresolved_rules(settings)) return {};
+Result<pb::BucketSettings> resolve_rules(const pb::WebhookList& list, pb::BucketSettings settings) {
   for (pb::NotificationRule& rule : *settings.mutable_events()->mutable_rules()) {
     const auto webhook = std::ranges::find(list.webhooks(), rule.webhook(), &pb::Webhook::name);
     if (webhook == list.webhooks().end()) {
@@ -31,7 +25,13 @@ Result<void> resolve_rules(const pb::WebhookList& list, pb::BucketSettings& sett
     }
     rule.set_webhook(make_webhook_reference(*webhook));
   }
-  return {};
+  return settings;
+}
+
+}  // namespace
+
+bool has_unresolved_rules(const pb::BucketSettings& settings) {
+  return std::ranges::any_of(settings.events().rules(), is_unresolved);
 }
 
 std::string describe_undecryptable_webhook(std::string_view name) {
@@ -116,6 +116,21 @@ Task<Result<pb::WebhookList>> WebhookRegistry::list_webhooks() {
   co_return std::move(stored.list);
 }
 
+Task<Result<int64_t>> WebhookRegistry::claim_webhooks(pb::BucketSettings& settings) {
+  ZS_CO_ASSIGN(const int64_t fence, co_await catalog_.read_webhook_fence());
+  while (true) {
+    ZS_CO_ASSIGN(StoredList stored, co_await read_list());
+    ZS_CO_ASSIGN(pb::BucketSettings resolved, resolve_rules(stored.list, settings));
+    const Result<void> raised = co_await records_.replace_value(kRecordName, stored.version, std::move(stored.bytes));
+    if (has_error(raised, ErrorCode::kConflict)) continue;
+    if (!raised)
+      co_return make_error(ErrorCode::kUnavailable, "cannot confirm the webhooks: {}", raised.error().message);
+    settings = std::move(resolved);
+    ZS_PROBE("events.webhooks_claimed");
+    co_return fence;
+  }
+}
+
 Task<Result<pb::WebhookList>> WebhookRegistry::answer_list_request(pb::ListWebhooksRequest request) {
   if (request.encrypts_secrets())
     ZS_CO_TRY(co_await modify_list(/*state_token=*/{}, [](pb::WebhookList&) { return Result<void>(); }));
@@ -156,6 +171,10 @@ Task<Result<pb::Webhook>> WebhookRegistry::add_webhook(pb::AddWebhookRequest req
 
 Task<Result<pb::RemoveWebhookResponse>> WebhookRegistry::remove_webhook(pb::RemoveWebhookRequest request) {
   const std::string& name = request.name();
+  // See claim_webhooks().
+  ZS_CO_ASSIGN(const StoredList stored, co_await read_list());
+  ZS_CO_TRY(check_state_token(find_state_token(request), stored.version + 1));
+  ZS_CO_TRY(co_await catalog_.raise_webhook_fence());
   ZS_CO_ASSIGN(const BucketCatalog::BucketList buckets, co_await catalog_.load_all_buckets());
   for (const BucketCatalog::BucketPointer& bucket : buckets) {
     const auto names_webhook = [&](const auto& rule) { return get_webhook_name(rule.webhook()) == name; };
@@ -164,7 +183,8 @@ Task<Result<pb::RemoveWebhookResponse>> WebhookRegistry::remove_webhook(pb::Remo
                          "bucket={} sends events to webhook={}; change its notification configuration first",
                          bucket->name(), name);
   }
-  ZS_CO_TRY(co_await modify_list(find_state_token(request), [&](pb::WebhookList& list) -> Result<void> {
+  ZS_PROBE("events.webhook_unused");
+  ZS_CO_TRY(co_await modify_list(stored.version + 1, [&](pb::WebhookList& list) -> Result<void> {
     auto& webhooks = *list.mutable_webhooks();
     const auto existing = std::ranges::find(webhooks, name, &pb::Webhook::name);
     if (existing != webhooks.end()) webhooks.erase(existing);

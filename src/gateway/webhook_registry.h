@@ -14,8 +14,6 @@ namespace zonestore {
 
 // A client's rule names its webhook, and a stored one refers to it. See kWebhookIdSeparator.
 bool has_unresolved_rules(const pb::BucketSettings& settings);
-// Errors: kInvalidArgument if a rule names a webhook that does not exist.
-Result<void> resolve_rules(const pb::WebhookList& list, pb::BucketSettings& settings);
 
 // Names the cause and the remedy for a webhook whose secret is empty.
 std::string describe_undecryptable_webhook(std::string_view name);
@@ -41,6 +39,11 @@ class WebhookRegistry {
   void set_cipher(WebhookCipher cipher) { cipher_ = std::move(cipher); }
 
   Task<Result<pb::WebhookList>> list_webhooks();
+  // Resolves the rules of `settings`, and returns the fence under which they must be stored. Either that or a
+  // concurrent removal then fails: this reads the fence and then raises the list's version, and a removal reads that
+  // version, raises the fence, and only then reads the buckets. Errors: kInvalidArgument if a rule names a webhook that
+  // does not exist.
+  Task<Result<int64_t>> claim_webhooks(pb::BucketSettings& settings);
   // Requires: the caller has validated the webhook. Errors: kAlreadyExists, kTooLarge.
   Task<Result<pb::Webhook>> add_webhook(pb::AddWebhookRequest request);
   // Succeeds for a missing webhook. Errors: kPermissionDenied if a bucket's rule names it.

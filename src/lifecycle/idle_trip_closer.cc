@@ -38,6 +38,14 @@ Task<> IdleTripCloser::run() {
   }
 }
 
+int64_t IdleTripCloser::get_min_close_after_ms() const {
+  int64_t duration_ms = get_max_close_after_ms();
+  for (const auto& [bucket_id, policy] : range_.get_bucket_policies()) {
+    if (policy.events().close_after_ms() > 0) duration_ms = std::min(duration_ms, policy.events().close_after_ms());
+  }
+  return duration_ms;
+}
+
 int64_t IdleTripCloser::get_max_close_after_ms() const {
   int64_t duration_ms = 0;
   for (const auto& [bucket_id, policy] : range_.get_bucket_policies())
@@ -55,7 +63,7 @@ Task<> IdleTripCloser::track_writable_time() {
     const TimePoint start_time = runtime_.get_time();
     co_await runtime_.sleep_for(kSampleInterval);
     const Duration elapsed = runtime_.get_time() - start_time;
-    is_refusing |= !range_.has_accepted_writes(start_time);
+    is_refusing |= !range_.has_accepted_writes(start_time) || lacks_space_() || !config_.accepts_credentials();
     // A thread that was paused has accepted nothing.
     if (is_refusing || elapsed > 2 * kSampleInterval) continue;
     // The lower bound of the Unix time advances only with heartbeats, so the monotonic time extends the best one.
@@ -65,7 +73,7 @@ Task<> IdleTripCloser::track_writable_time() {
     range_.get_writable_time().add_interval(now_ms - (elapsed / 1ms), now_ms, get_max_close_after_ms());
     unsaved_time += elapsed;
     if (unsaved_time <
-        std::max<Duration>(kMinCheckpointInterval, get_max_close_after_ms() * 1ms / kCheckpointsPerTimeout))
+        std::max<Duration>(kMinCheckpointInterval, get_min_close_after_ms() * 1ms / kCheckpointsPerTimeout))
       continue;
     unsaved_time = {};
     range_.request_checkpoint();
@@ -88,7 +96,10 @@ Task<Result<void>> IdleTripCloser::close_idle_trips(uint64_t bucket_id) {
   int64_t min_modified_ms = runtime_.get_min_unix_time_ms();
   while (true) {
     const int64_t close_after_ms = range_.get_bucket_policy(bucket_id).events().close_after_ms();
-    const std::optional<int64_t> cutoff_ms = range_.get_writable_time().find_cutoff_ms(close_after_ms);
+    const WritableTime& writable_time = range_.get_writable_time();
+    // Clocks that were ahead leave writable time in the future.
+    const std::optional<int64_t> cutoff_ms = std::min(writable_time.find_cutoff_ms(close_after_ms),
+                                                      std::optional(runtime_.get_max_unix_time_ms() - close_after_ms));
     if (close_after_ms == 0 || !cutoff_ms || *cutoff_ms < min_modified_times_ms_[bucket_id]) co_return {};
     ZS_PROBE("lifecycle.trips_scanned");
     TaskScope scope;
@@ -100,8 +111,9 @@ Task<Result<void>> IdleTripCloser::close_idle_trips(uint64_t bucket_id) {
         next_key = key;
       } else if (is_open_trip(object)) {
         scope.spawn([&, trip_key = std::string(key), object]() -> Task<> {
-          if (object.modified_ms() > *cutoff_ms || !co_await close_trip(trip_key, object))
-            min_modified_ms = std::min(min_modified_ms, object.modified_ms());
+          const int64_t active_ms = std::max(object.modified_ms(), writable_time.get_refusal_time_ms(trip_key));
+          if (active_ms > *cutoff_ms || !co_await close_trip(trip_key, object))
+            min_modified_ms = std::min(min_modified_ms, active_ms);
         });
       }
       return !next_key;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 
@@ -12,14 +13,15 @@ namespace zonestore {
 // counts, because no vehicle can append during an outage.
 class IdleTripCloser {
  public:
-  IdleTripCloser(Runtime& runtime, const LifecycleConfig& config, Range& range)
-      : runtime_(runtime), config_(config), range_(range) {}
+  IdleTripCloser(Runtime& runtime, const LifecycleConfig& config, Range& range, std::function<bool()> lacks_space)
+      : runtime_(runtime), config_(config), range_(range), lacks_space_(std::move(lacks_space)) {}
 
   // Never ends.
   Task<> run();
 
  private:
-  // Returns 0 if no bucket of the range closes trips.
+  // Both return 0 if no bucket of the range closes trips.
+  int64_t get_min_close_after_ms() const;
   int64_t get_max_close_after_ms() const;
   Task<> track_writable_time();
   Task<bool> probe_admission();
@@ -30,7 +32,8 @@ class IdleTripCloser {
   Runtime& runtime_;
   const LifecycleConfig& config_;
   Range& range_;
-  // By bucket id: no open trip was last appended to before this time, so an earlier cutoff needs no scan.
+  const std::function<bool()> lacks_space_;  // The probe of a small write can succeed meanwhile.
+  // By bucket id: no open trip has been idle since before this time, so an earlier cutoff needs no scan.
   std::map<uint64_t, int64_t> min_modified_times_ms_;
 };
 

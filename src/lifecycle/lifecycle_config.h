@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "runtime/runtime.h"
 
 namespace zonestore {
@@ -10,6 +12,8 @@ struct LifecycleConfig {
   Duration day_length = 24h;
   // A request body that its gateway has neither extended nor refreshed for this long is aborted.
   Duration staged_body_timeout = 5min;
+  // False while the gateway refuses requests that have valid credentials. No trip is idle meanwhile.
+  std::function<bool()> accepts_credentials = [] { return true; };
 };
 
 }  // namespace zonestore

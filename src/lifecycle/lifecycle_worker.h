@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "lifecycle/expiration_clock.h"
 #include "lifecycle/lifecycle_config.h"
 #include "lifecycle/lifecycle_rules.h"
 #include "range/range.h"
@@ -15,8 +16,9 @@ namespace zonestore {
 // bodies and expired kept objects.
 class LifecycleWorker {
  public:
-  LifecycleWorker(Runtime& runtime, const LifecycleConfig& config, Range& range, LifecycleRuleCache& rules)
-      : runtime_(runtime), config_(config), range_(range), rules_(rules) {}
+  LifecycleWorker(Runtime& runtime, const LifecycleConfig& config, Range& range, LifecycleRuleCache& rules,
+                  const ExpirationClock& clock)
+      : runtime_(runtime), config_(config), range_(range), rules_(rules), clock_(clock) {}
 
   // Never ends.
   Task<> run();
@@ -30,7 +32,7 @@ class LifecycleWorker {
   using BodyProgressMap = std::map<std::pair<std::string, StreamId>, BodyProgress>;
   using UploadList = std::vector<std::pair<std::string, pb::UploadInfo>>;  // With their keys.
 
-  LifecycleTime get_time() const { return {runtime_.get_min_unix_time_ms(), config_.day_length}; }
+  LifecycleTime get_time() const { return {clock_.get_time_ms(), config_.day_length}; }
   Task<> repeat_pass(Task<Result<void>> (LifecycleWorker::*run_pass)());
   Task<Result<void>> expire_objects();
   Task<Result<void>> expire_interval(uint64_t bucket_id, pb::KeyInterval interval);
@@ -49,6 +51,7 @@ class LifecycleWorker {
   const LifecycleConfig& config_;
   Range& range_;
   LifecycleRuleCache& rules_;
+  const ExpirationClock& clock_;
   BodyProgressMap body_progress_;  // As of the previous pass.
 };
 

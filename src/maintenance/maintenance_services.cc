@@ -2,6 +2,7 @@
 
 #include "maintenance/range_maintenance.h"
 #include "protocol/gc_summary.h"
+#include "protocol/webhook_methods.h"
 
 namespace zonestore {
 namespace {
@@ -21,6 +22,8 @@ MaintenanceServices::MaintenanceServices(NodeEnvironment environment, SegmentSer
 void MaintenanceServices::register_handlers(RpcDispatcher& dispatcher) {
   dispatcher.register_handler(kPollSegments,
                               [this](pb::PollSegmentsRequest request) { return answer_poll(std::move(request)); });
+  dispatcher.register_handler(
+      kPollBacklog, [this](pb::PollBacklogRequest request) { return answer_backlog_poll(std::move(request)); });
   dispatcher.register_handler(kStageCopies,
                               [this](pb::StageCopiesRequest request, const BufferChain&, RpcResponder responder) {
                                 if (const Result<RangeMaintenance*> range = find_range(request.key())) {
@@ -44,6 +47,7 @@ void MaintenanceServices::fill_report(pb::NodeReport& report) const {
 }
 
 void MaintenanceServices::apply_directives(const pb::Directives& directives) {
+  expiration_clock_.compare_clocks();
   if (directives.has_space()) space_.set_cluster_space(directives.space());
   kept_trips_.update_budget();
   // A new cluster soon has a range on every thread.
@@ -65,6 +69,11 @@ uint64_t MaintenanceServices::get_mean_unclaimed_bytes() const {
   uint64_t byte_count = 0;
   for (const RangeMaintenance* maintenance : ranges_) byte_count += maintenance->context_.range.get_unclaimed_bytes();
   return byte_count / std::max<size_t>(1, ranges_.size());
+}
+
+bool MaintenanceServices::lacks_space() const {
+  return space_.is_cluster_full() || space_.get_cluster_space().gc().is_out_of_space() ||
+         throttle_.has_reported_no_space() || throttle_.has_stalled_writes();
 }
 
 Result<RangeMaintenance*> MaintenanceServices::find_range(std::string_view key) const {
@@ -95,6 +104,19 @@ Task<Result<pb::PollSegmentsResponse>> MaintenanceServices::answer_poll(pb::Poll
     ZS_CO_ASSIGN(range, find_range(request.key()));
   }
   co_return range->shared_.answer_poll(request);
+}
+
+Task<Result<pb::PollBacklogResponse>> MaintenanceServices::answer_backlog_poll(pb::PollBacklogRequest request) {
+  if (request.key().size() < kBucketIdSize)
+    co_return make_error(ErrorCode::kInvalidArgument, "the index key has no bucket id");
+  ZS_CO_ASSIGN(const RangeMaintenance* maintenance, find_range(request.key()));
+  const std::shared_ptr<Range> range = maintenance->context_.range.shared_from_this();
+  pb::PollBacklogResponse response;
+  response.set_has_backlog(maintenance->deliverer_.may_have_backlog(get_bucket_id(request.key()), request.webhook()));
+  response.set_end_key(range->get_root().interval().end());
+  // The read barrier keeps a replaced owner from answering.
+  if (!response.has_backlog()) ZS_CO_TRY(co_await range->commit_release({}));
+  co_return response;
 }
 
 }  // namespace zonestore

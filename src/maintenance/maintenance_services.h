@@ -4,6 +4,7 @@
 
 #include "cluster/node_environment.h"
 #include "events/webhook_cache.h"
+#include "lifecycle/expiration_clock.h"
 #include "lifecycle/lifecycle_rules.h"
 #include "maintenance/kept_trip_budget.h"
 #include "maintenance/maintenance_config.h"
@@ -21,7 +22,7 @@ class MaintenanceServices final : public WriteAdmission, private WriteThrottle::
  public:
   MaintenanceServices(NodeEnvironment environment, SegmentServices& segments, const MaintenanceConfig& config);
 
-  // Serves kPollSegments.
+  // Serves kPollSegments and kPollBacklog.
   void register_handlers(RpcDispatcher& dispatcher);
 
   // Both are for Membership::start_heartbeats(). fill_report() sets `gc` and `topology_version`.
@@ -44,8 +45,11 @@ class MaintenanceServices final : public WriteAdmission, private WriteThrottle::
 
   size_t get_range_count() const override { return ranges_.size(); }
   uint64_t get_mean_unclaimed_bytes() const override;
+  // Whether this thread or another refuses writes, or would do so, for lack of free zones.
+  bool lacks_space() const;
   Result<RangeMaintenance*> find_range(std::string_view key) const;
   Task<Result<pb::PollSegmentsResponse>> answer_poll(pb::PollSegmentsRequest request);
+  Task<Result<pb::PollBacklogResponse>> answer_backlog_poll(pb::PollBacklogRequest request);
 
   NodeEnvironment environment_;
   SegmentServices& segments_;
@@ -54,6 +58,7 @@ class MaintenanceServices final : public WriteAdmission, private WriteThrottle::
   WriteThrottle throttle_{segments_, space_, *this};
   KeptTripBudget kept_trips_{environment_.runtime, space_};
   LifecycleRuleCache lifecycle_rules_;
+  ExpirationClock expiration_clock_{environment_.runtime};
   WebhookCache webhooks_{environment_.runtime};
   EventLimits event_limits_;
   Condition evacuation_ended_;

@@ -14,7 +14,8 @@ RangeMaintenance::RangeMaintenance(Range& range, MaintenanceServices& services)
       repairer_(context_, monitor_, copier_, collector_),
       compactor_(context_, monitor_, copier_, collector_),
       mover_(context_, monitor_, copier_, collector_),
-      lifecycle_(context_.runtime, services.config_.lifecycle, range, services.lifecycle_rules_) {
+      lifecycle_(context_.runtime, services.config_.lifecycle, range, services.lifecycle_rules_,
+                 services.expiration_clock_) {
   services_.ranges_.push_back(this);
   scope_.spawn(releaser_.run());
   scope_.spawn(shared_.run());

@@ -50,8 +50,10 @@ class RangeMaintenance {
   ReplicaMover mover_;
   SegmentRecoder recoder_{context_, monitor_, collector_};
   LifecycleWorker lifecycle_;
-  IdleTripCloser closer_{context_.runtime, services_.config_.lifecycle, context_.range};
-  EventDeliverer deliverer_{context_.runtime, context_.range, services_.webhooks_, services_.config_.event_sender};
+  IdleTripCloser closer_{context_.runtime, services_.config_.lifecycle, context_.range,
+                         [this] { return services_.lacks_space(); }};
+  EventDeliverer deliverer_{context_.runtime, context_.range, services_.webhooks_, services_.config_.event_sender,
+                            BacklogPoller(services_.environment_.transport, context_.view)};
   KeptTripEvictor evictor_{context_, services_.kept_trips_};
   ChunkCopier chunk_copier_{context_, services_, services_.environment_.transport};
   TaskScope scope_;

@@ -32,6 +32,8 @@ enum class Feature : uint8_t {
   kEvents,
   kPeerRevocations,
   kEncryptedWebhookSecrets,
+  kTripRefusals,
+  kPredecessorBacklogs,
   kSmallAppendCounts,
   kBufferedPieces,
   kRetainedReplicas,
@@ -63,6 +65,8 @@ constexpr uint32_t get_required_version(Feature feature) {
     case Feature::kPeerRevocations:
     case Feature::kEncryptedWebhookSecrets:
     case Feature::kCopyRecords:
+    case Feature::kTripRefusals:
+    case Feature::kPredecessorBacklogs:
     case Feature::kSmallAppendCounts:
     case Feature::kBufferedPieces:
     case Feature::kRetainedReplicas:

@@ -103,10 +103,12 @@ Task<Result<pb::RangeResponse>> BucketExecutor::forget_bucket(const pb::RangeReq
   pb::ClosedBucket& bucket = *writes.front().record.get_or_create_message().mutable_closed_bucket();
   bucket.set_bucket_id(get_bucket_id(request.key()));
   bucket.set_is_deleted(discards_tombstones);
-  // The undelivered events still need the bucket's name.
+  // The undelivered events still need the bucket's name and its predecessors.
   if (pb::BucketPolicy policy = state_.get_bucket_policy(bucket.bucket_id()); policy.has_events()) {
     policy.set_settings_version(UINT64_MAX);
+    const auto predecessor_ids = policy.events().predecessor_bucket_ids();
     policy.clear_events();
+    if (!predecessor_ids.empty()) *policy.mutable_events()->mutable_predecessor_bucket_ids() = predecessor_ids;
     *writes.front().record.get_or_create_message().mutable_bucket_policy() = std::move(policy);
   }
   ZS_CO_TRY(co_await log_.commit_records(std::move(writes)));

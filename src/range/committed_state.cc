@@ -113,11 +113,15 @@ void CommittedState::load_tables(pb::Manifest& manifest, const pb::KeyInterval& 
   for (const pb::ClosedBucket& bucket : manifest.closed_buckets()) {
     if (has_keys_here(bucket.bucket_id())) close_bucket(bucket);
   }
+  bool closes_trips = false;
   for (const pb::BucketPolicy& policy : manifest.bucket_policies()) {
-    if (has_keys_here(policy.bucket_id())) put_bucket_policy(policy);
+    if (!has_keys_here(policy.bucket_id())) continue;
+    put_bucket_policy(policy);
+    closes_trips |= policy.events().close_after_ms() > 0;
   }
   events_.load_manifest(manifest, interval);
-  writable_time_.load_message(manifest.writable_time());
+  // Any other parent has tracked no time, which must not discard that of the others.
+  if (closes_trips) writable_time_.load_message(manifest.writable_time());
   for (const uint64_t bucket_id : manifest.quota_bucket_ids()) {
     if (has_keys_here(bucket_id)) quota_bucket_ids_.insert(bucket_id);
   }

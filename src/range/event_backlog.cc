@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "protocol/keys.h"
+#include "protocol/preceding_key.h"
 #include "runtime/steps.h"
 
 namespace zonestore {
@@ -10,6 +11,8 @@ namespace {
 
 constexpr size_t kEventsPerStep = 512;
 constexpr Duration kRetryInterval = 200ms;
+// The guaranteed shares of all queues add this fraction to the budget.
+constexpr uint64_t kBudgetPerGuaranteedByte = 4;
 
 pb::DroppedEvents summarize_event(std::string_view key, const pb::Event& event) {
   pb::DroppedEvents dropped;
@@ -43,9 +46,15 @@ void EventBacklog::apply_record(std::string_view key, const pb::LogRecord& recor
     if (!queues_commits_) continue;
     first_recent_sequence_ = std::min(first_recent_sequence_, event.sequence());
     EventQueue& queue = get_or_create_queue(get_bucket_id(key), event.webhook());
-    byte_count_ += queue.recent.emplace_back(key, event).get_byte_count();
+    push_event(queue, queue.recent, {key, event});
     queue.changed.notify_all();
   }
+}
+
+void EventBacklog::push_event(EventQueue& queue, std::deque<PendingEvent>& events, PendingEvent event) {
+  byte_count_ += event.get_byte_count();
+  queue.byte_count += event.get_byte_count();
+  events.push_back(std::move(event));
 }
 
 void EventBacklog::add_dropped_events(const pb::DroppedEvents& added) {
@@ -71,9 +80,13 @@ void EventBacklog::remove_delivered_events(const pb::DeliveredEvents& delivered)
 }
 
 void EventBacklog::load_manifest(const pb::Manifest& manifest, const pb::KeyInterval& interval) {
-  for (const pb::DroppedEvents& dropped : manifest.dropped_events()) {
-    if (has_overlap(make_interval(dropped.first_key(), get_key_successor(dropped.last_key())), interval))
-      add_dropped_events(dropped);
+  for (pb::DroppedEvents dropped : manifest.dropped_events()) {
+    if (!has_overlap(make_interval(dropped.first_key(), get_key_successor(dropped.last_key())), interval)) continue;
+    // A further drop gives the summary a sequence of this range's log, which is meaningless for the keys of others.
+    if (dropped.first_key() < interval.start()) dropped.set_first_key(interval.start());
+    if (!is_before_end(dropped.last_key(), interval.end()))
+      dropped.set_last_key(std::max(dropped.first_key(), find_preceding_key(interval.end())));
+    add_dropped_events(dropped);
   }
 }
 
@@ -89,7 +102,7 @@ Task<> EventBacklog::load_queues(Runtime& runtime, pb::KeyInterval interval) {
     if (event.sequence() >= first_recent_sequence_) return;
     ZS_PROBE("events.inherited");
     EventQueue& queue = get_or_create_queue(get_bucket_id(key), event.webhook());
-    byte_count_ += queue.inherited.emplace_back(key, event).get_byte_count();
+    push_event(queue, queue.inherited, {key, event});
     queue.oldest_inherited_ms = std::min(queue.oldest_inherited_ms, event.time_ms());
   };
   for (EventPosition position{.key = interval.start()};;) {
@@ -107,6 +120,7 @@ void EventBacklog::pop_events(EventQueue& queue, size_t event_count) {
   std::deque<PendingEvent>& events = queue.get_next_events();
   for (; event_count > 0; --event_count) {
     byte_count_ -= events.front().get_byte_count();
+    queue.byte_count -= events.front().get_byte_count();
     events.pop_front();
   }
 }
@@ -121,6 +135,13 @@ Task<> EventBacklog::destroy_queues(Runtime& runtime, std::map<QueueId, EventQue
 uint64_t EventBacklog::get_event_count(const QueueId& id) const {
   const auto queue = queues_.find(id);
   return queue == queues_.end() ? 0 : queue->second.get_event_count();
+}
+
+bool EventBacklog::exceeds_byte_budget(const QueueId& id, uint64_t max_byte_count) const {
+  if (byte_count_ < max_byte_count) return false;
+  const auto queue = queues_.find(id);
+  return queue != queues_.end() &&
+         queue->second.byte_count > max_byte_count / kBudgetPerGuaranteedByte / queues_.size();
 }
 
 EventQueue& EventBacklog::get_or_create_queue(uint64_t bucket_id, const std::string& webhook) {

@@ -34,6 +34,7 @@ struct EventQueue {
 
   std::deque<PendingEvent> inherited;  // From earlier owners, by key.
   std::deque<PendingEvent> recent;     // By the time of their commit.
+  uint64_t byte_count = 0;
   int64_t oldest_inherited_ms = INT64_MAX;
   std::optional<pb::DroppedEvents> dropped;
   Condition changed;
@@ -63,10 +64,12 @@ class EventBacklog {
   static Task<> destroy_queues(Runtime& runtime, std::map<QueueId, EventQueue> queues);
 
   uint64_t get_event_count(const QueueId& id) const;
-  uint64_t get_byte_count() const { return byte_count_; }
+  // Whether the queues have `max_byte_count` together, and this one has more than the share that it is guaranteed.
+  bool exceeds_byte_budget(const QueueId& id, uint64_t max_byte_count) const;
 
  private:
   EventQueue& get_or_create_queue(uint64_t bucket_id, const std::string& webhook);
+  void push_event(EventQueue& queue, std::deque<PendingEvent>& events, PendingEvent event);
   void add_dropped_events(const pb::DroppedEvents& added);
   void remove_delivered_events(const pb::DeliveredEvents& delivered);
 

@@ -92,8 +92,9 @@ bool EventPlanner::is_backlog_full(const pb::BucketPolicy& policy, const std::st
     next_budget_time_ = now + kBudgetLifetime;
   }
   const EventBacklog& backlog = state_.get_event_backlog();
-  return backlog.get_byte_count() >= max_backlog_bytes_ ||
-         backlog.get_event_count({policy.bucket_id(), webhook}) >= get_max_backlog_count(policy.events()) ||
+  const EventBacklog::QueueId id{policy.bucket_id(), webhook};
+  return backlog.exceeds_byte_budget(id, max_backlog_bytes_) ||
+         backlog.get_event_count(id) >= get_max_backlog_count(policy.events()) ||
          std::ranges::count(limits_.full_backlog_ids, make_backlog_id(policy.bucket_id(), webhook)) > 0;
 }
 

@@ -29,6 +29,7 @@ RangeOperation::~RangeOperation() {
 void RangeOperation::finish(Result<void> status) {
   unlink();
   release_lock_and_admission();
+  if (!status && executor_ != nullptr) executor_->record_refusal(call_, status.error());
   status_ = std::move(status);
   schedule_waiter(waiter_);
 }

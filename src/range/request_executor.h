@@ -51,6 +51,9 @@ class RequestExecutor {
 
   friend class RangeOperation;
 
+  // Restarts the idle time of the call's trip, unless `error` shows the request itself to be wrong.
+  void record_refusal(const RangeCall& call, const Error& error);
+
   // Each step receives the result of the wait before it, and calls the next one. So a mutation that needs no wait
   // reaches the log within start_operation(), and has no coroutine.
   void start_mutation(RangeOperation& operation);

@@ -3,10 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/keys.h"
+
 namespace zonestore {
 namespace {
 
 constexpr size_t kMaxIntervalCount = 64;
+// They take 14 KiB of a manifest. In production, a range has about 200 open trips.
+constexpr size_t kMaxRefusalCount = 1024;
 // Rounding and the drift of clocks leave such gaps between consecutive intervals.
 constexpr int64_t kMaxClockDriftMs = 20;
 
@@ -18,9 +22,31 @@ void WritableTime::add_interval(int64_t start_ms, int64_t end_ms, int64_t retain
   } else {
     intervals_.push_back({.start_ms = start_ms, .end_ms = end_ms});
   }
-  if (const std::optional<int64_t> cutoff_ms = find_cutoff_ms(retained_ms))
+  if (const std::optional<int64_t> cutoff_ms = find_cutoff_ms(retained_ms)) {
     std::erase_if(intervals_, [&](const Interval& interval) { return interval.end_ms <= *cutoff_ms; });
+    std::erase_if(refusal_times_ms_, [&](const auto& entry) { return entry.second <= *cutoff_ms; });
+  }
   while (intervals_.size() > kMaxIntervalCount) close_smallest_gap();
+}
+
+void WritableTime::record_refusal(std::string_view key, int64_t time_ms, bool is_storable) {
+  stores_refusals_ = is_storable;
+  put_refusal(KeyHash()(key), time_ms);
+}
+
+void WritableTime::put_refusal(uint64_t key_hash, int64_t time_ms) {
+  if (intervals_.empty()) return;
+  int64_t& stored_ms = refusal_times_ms_[key_hash];
+  stored_ms = std::max(stored_ms, time_ms);
+  if (refusal_times_ms_.size() <= kMaxRefusalCount) return;
+  // This restarts the idle time of every trip.
+  refusal_times_ms_.clear();
+  intervals_.clear();
+}
+
+int64_t WritableTime::get_refusal_time_ms(std::string_view key) const {
+  const auto entry = refusal_times_ms_.find(KeyHash()(key));
+  return entry == refusal_times_ms_.end() ? 0 : entry->second;
 }
 
 // The later interval moves to an earlier time, which adds to the idle time of no trip.
@@ -54,10 +80,17 @@ void WritableTime::load_message(const pb::WritableTime& message) {
       if (common.start_ms < common.end_ms) intervals_.push_back(common);
     }
   }
+  for (int index = 0; index < std::min(message.refused_key_hashes_size(), message.refusal_times_ms_size()); ++index)
+    put_refusal(message.refused_key_hashes(index), message.refusal_times_ms(index));
 }
 
 pb::WritableTime WritableTime::to_message() const {
   pb::WritableTime message;
+  if (!stores_refusals_ && !refusal_times_ms_.empty()) return message;
+  for (const auto [key_hash, time_ms] : refusal_times_ms_) {
+    message.add_refused_key_hashes(key_hash);
+    message.add_refusal_times_ms(time_ms);
+  }
   for (const auto [start_ms, end_ms] : intervals_) {
     message.add_start_ms(start_ms);
     message.add_end_ms(end_ms);

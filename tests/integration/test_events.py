@@ -157,6 +157,43 @@ def test_rules_select_events_and_a_failing_webhook_delays_no_other(shared_cluste
         assert failing.records[0]["s3"]["bucket"]["name"] == bucket
 
 
+def test_filter_values_are_url_encoded(s3, bucket, subscriber):
+    for value in ("*.ts", "100%", "%zz", "%FF"):
+        with expect_error(400, "InvalidArgument" if value != "%FF" else "InvalidURI"):
+            put_rules(s3, bucket, make_rule(subscriber.name, suffix=value))
+    rule = make_rule(subscriber.name, prefix="date%3D1/fleet+a/", suffix="%2B%2A") | {"Id": "encoded"}
+    put_rules(s3, bucket, rule)
+    assert s3.get_bucket_notification_configuration(Bucket=bucket)["QueueConfigurations"] == [rule]
+    for key in ("date%3D1/fleet+a/%2B%2A", "date=1/fleet a/+*"):
+        s3.put_object(Bucket=bucket, Key=key)
+    assert subscriber.wait_for_events(1) == [("ObjectCreated:Put", "date=1/fleet a/+*")]
+
+
+def test_recreated_bucket_delivers_its_events_after_those_of_its_predecessors(shared_cluster, s3, bucket, subscriber):
+    subscriber.status = HTTPStatus.SERVICE_UNAVAILABLE
+    for _ in range(2):
+        s3.put_object(Bucket=bucket, Key="a")
+        s3.delete_object(Bucket=bucket, Key="a")
+        s3.delete_bucket(Bucket=bucket)
+        s3.create_bucket(Bucket=bucket)
+        put_rules(s3, bucket, make_rule(subscriber.name))
+    time.sleep(2)  # The earlier backlogs then wait for their next attempt.
+    subscriber.status = HTTPStatus.OK
+    s3.put_object(Bucket=bucket, Key="a")
+    subscriber.wait_for_events(5)
+    sequencers = [record["s3"]["object"]["sequencer"] for record in subscriber.list_unique_records()]
+    assert sequencers == sorted(sequencers)
+
+
+def test_replaced_url_gets_no_later_event(shared_cluster, s3, bucket, subscriber):
+    with run_receiver(Receiver(secret=subscriber.secret)) as successor:
+        s3.put_object(Bucket=bucket, Key="before")
+        shared_cluster.run_command("webhook", "add", subscriber.name, successor.url, "--replace")
+        s3.put_object(Bucket=bucket, Key="after")
+        wait_until(lambda: "after" in map(get_key, subscriber.records + successor.records), "the event arrives")
+    assert "after" not in map(get_key, subscriber.records)
+
+
 def test_bad_configuration_changes_nothing(shared_cluster, s3, bucket, subscriber):
     name = subscriber.name
     stored = s3.get_bucket_notification_configuration(Bucket=bucket)["QueueConfigurations"]
@@ -333,6 +370,26 @@ def test_close_after_closes_only_idle_trips(shared_cluster, s3, bucket, subscrib
         append_object(s3, bucket, "idle", 1, b"b")
 
 
+def test_no_trip_is_idle_while_a_rebuild_has_left_a_key_disabled(start_cluster):
+    cluster = start_cluster(gateways=1, targets=3, drives=1, drive_size="256MiB")
+    added_id = cluster.run_json_command("key", "add")["access_key_id"]
+    client = connect_client(cluster)
+    client.create_bucket(Bucket="trips")
+    append_object(client, "trips", "trip", 0, b"a")
+    cluster.start(empty_etcd=True)
+    cluster.run_command("rebuild")
+    cluster.run_command("key", "enable", cluster.credentials["access_key_id"])
+    cluster.run_command("bucket", "set", "trips", "--close-after", "1s")
+    time.sleep(12)  # Two passes.
+    assert not is_closed(client, "trips", "trip")
+    assert [problem["code"] for problem in cluster.get_status()["problems"] if added_id in problem["description"]] == [
+        "keys_disabled"
+    ]
+    cluster.run_command("key", "remove", added_id)
+    wait_until(lambda: is_closed(client, "trips", "trip"), "the trip is closed")
+    wait_until(lambda: "keys_disabled" not in list_problem_codes(cluster), "the problem ends")
+
+
 def test_example_consumer_stores_each_event_once_and_lists_dropped_keys(
     shared_cluster, s3, bucket, subscriber, tmp_path
 ):
@@ -343,6 +400,7 @@ def test_example_consumer_stores_each_event_once_and_lists_dropped_keys(
     shared_cluster.run_command("bucket", "set", bucket, "--max-event-backlog", 1)
     for key in ("a +", "b", "c"):
         append_object(s3, bucket, key, 0, b"a")
+    s3.delete_object(Bucket=bucket, Key="a +")
     environment = make_client_environment(shared_cluster.endpoints[0], shared_cluster.credentials)
     environment["ZONESTORE_WEBHOOK_SECRET"] = subscriber.secret
     with reserve_port_block() as port, (tmp_path / "output").open("w") as output:
@@ -358,12 +416,17 @@ def test_example_consumer_stores_each_event_once_and_lists_dropped_keys(
 
                 with run_relay(f"http://127.0.0.1:{port}", on_response=lose_first_response) as url:
                     shared_cluster.run_command("webhook", "add", subscriber.name, url, "--replace")
-                    wait_until(lambda: len(read_output()) >= 3, "the consumer lists the dropped keys")
+                    wait_until(lambda: len(read_output()) >= 4, "the consumer lists the dropped keys")
                 assert len(lost_responses) >= 3
                 assert requests.post(f"http://127.0.0.1:{port}", json={"Records": []}, timeout=60).status_code == 401
             finally:
                 consumer.kill()
-    assert read_output() == [("ObjectCreated:Append", "a +"), ("Listed:Open", "b"), ("Listed:Open", "c")]
+    assert read_output() == [
+        ("ObjectCreated:Append", "a +"),
+        ("Listed:Open", "b"),
+        ("Listed:Open", "c"),
+        ("Listed:Missing", "a +"),
+    ]
 
 
 @OLDEST_RELEASE.make_skip_mark()

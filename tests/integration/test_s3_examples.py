@@ -107,6 +107,20 @@ def test_uploader_continues_a_closed_trip_under_a_new_key(
     assert "x-zonestore-final" in raw_client.send_request("HEAD", f"/{bucket}/{KEY}.from-5").headers
 
 
+@pytest.mark.parametrize("has_earlier_name", [False, True])
+def test_continued_trip_keeps_its_extension(s3, raw_client, bucket, vehicle_environment, tmp_path, has_earlier_name):
+    key = f"{KEY}.ts"
+    headers = {"x-amz-write-offset-bytes": "0", "x-zonestore-final": "true"}
+    assert raw_client.send_request("PUT", f"/{bucket}/{key}", headers, b"ab").status == 200
+    if has_earlier_name:
+        append_object(s3, bucket, f"{key}.from-2", 0, b"c")
+    recording = tmp_path / "recording"
+    recording.write_bytes(b"abcde")
+    run_command(*UPLOADER, recording, bucket, key, environment=vehicle_environment)
+    contents = {name: read_object(s3, bucket, name) for name in list_keys(s3, bucket)}
+    assert contents == {key: b"ab", f"{key}.from-2" if has_earlier_name else f"{key}.from-2.ts": b"cde"}
+
+
 def test_uploader_retries_status_507(shared_cluster, tmp_path):
     bodies = []
 

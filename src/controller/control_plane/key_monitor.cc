@@ -1,5 +1,9 @@
 #include "controller/control_plane/key_monitor.h"
 
+#include <fmt/format.h>
+
+#include <set>
+
 #include "cluster/coordinator_keys.h"
 #include "cluster/key_log.h"
 #include "controller/status_problem.h"
@@ -36,7 +40,9 @@ Task<> KeyMonitor::poll_key_log() {
 }
 
 void KeyMonitor::add_problems(pb::ClusterStatus& status) const {
+  std::set<std::string_view> disabled_ids;
   for (const auto& [name, gateway] : gateways_) {
+    disabled_ids.insert(gateway.disabled_key_ids.begin(), gateway.disabled_key_ids.end());
     if (gateway.stale_check_count < kMinStaleCheckCount) continue;
     add_degrading_problem(
         status,
@@ -44,6 +50,10 @@ void KeyMonitor::add_problems(pb::ClusterStatus& status) const {
                      fmt::format("gateway {} cannot load the current access keys: {}", name, gateway.stale_reason),
                      "Repair its connection to etcd, and any other problem. It cannot accept new keys until then."));
   }
+  if (disabled_ids.empty()) return;
+  *status.add_problems() = make_problem(
+      "keys_disabled", fmt::format("a rebuild has disabled the access keys {}", fmt::join(disabled_ids, ", ")),
+      "Run `zonestore key enable` or `zonestore key remove` for each. No idle trip is closed until then.");
 }
 
 Task<> KeyMonitor::watch_gateways() {
@@ -75,6 +85,8 @@ Task<> KeyMonitor::refresh_gateway_list() {
 Task<> KeyMonitor::check_gateway(Gateway& gateway) {
   const auto reply = co_await call_rpc(environment_.transport, gateway.address, kCheckKeys, {}, kKeyCheckTimeout);
   gateway.stale_reason = reply ? reply->message.stale_reason() : "";
+  const auto& disabled_ids = (reply ? reply->message : pb::CheckKeysResponse::default_instance()).disabled_key_ids();
+  gateway.disabled_key_ids.assign(disabled_ids.begin(), disabled_ids.end());
   gateway.stale_check_count = gateway.stale_reason.empty() ? 0 : gateway.stale_check_count + 1;
 }
 

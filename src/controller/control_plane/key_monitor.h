@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cluster/node_environment.h"
 #include "protocol/controller.pb.h"
@@ -24,6 +25,7 @@ class KeyMonitor {
   struct Gateway {
     std::string address;
     std::string stale_reason;
+    std::vector<std::string> disabled_key_ids;
     int stale_check_count = 0;  // Consecutive.
   };
 

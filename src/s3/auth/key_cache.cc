@@ -76,6 +76,21 @@ void KeyCache::set_revocation_fields(CredentialScope& scope) const {
   scope.session_revision = revocations_.get_session_revision(scope.session_name);
 }
 
+std::vector<std::string> KeyCache::list_disabled_ids() const {
+  const std::shared_lock lock(mutex_);
+  std::vector<std::string> ids;
+  std::ranges::copy_if(disabled_ids_, std::back_inserter(ids),
+                       [this](const std::string& id) { return !revocations_.contains_id(id); });
+  return ids;
+}
+
+bool KeyCache::accepts_all_keys() const {
+  if (!is_complete() || !list_disabled_ids().empty()) return false;
+  // After a rebuild, the added keys may be known only to the drives until the first one is enabled.
+  const std::shared_lock lock(mutex_);
+  return !secrets_.empty();
+}
+
 void KeyCache::add_revocations(std::vector<std::string> ids) {
   const std::scoped_lock lock(mutex_);
   for (std::string& id : ids) revocations_.add_revocation(std::move(id));
@@ -93,10 +108,11 @@ void KeyCache::clear_session_revocations() {
   ++version_;
 }
 
-void KeyCache::set_secrets(KeySecrets secrets, bool is_confirmed) {
+void KeyCache::set_secrets(KeySecrets secrets, std::set<std::string> disabled_ids, bool is_confirmed) {
   const std::scoped_lock lock(mutex_);
   is_loaded_ = is_confirmed;
   secrets_ = std::move(secrets);
+  disabled_ids_ = std::move(disabled_ids);
   ++version_;
 }
 

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <map>
+#include <set>
 #include <shared_mutex>
 #include <string>
 #include <vector>
@@ -53,12 +54,16 @@ class KeyCache {
   bool is_session_revoked(const CredentialScope& scope) const;
   // Sets the fields of `scope` that exempt new credentials from the revocations so far.
   void set_revocation_fields(CredentialScope& scope) const;
+  // Returns the keys that a rebuild has disabled, and that have been neither enabled nor removed since.
+  std::vector<std::string> list_disabled_ids() const;
+  // Whether the credentials of every key that was not removed are accepted.
+  bool accepts_all_keys() const;
 
   void add_revocations(std::vector<std::string> ids);
   // Requires: !is_loaded(), until all revocations have been added again.
   void clear_session_revocations();
   // is_loaded() becomes `is_confirmed`.
-  void set_secrets(KeySecrets secrets, bool is_confirmed);
+  void set_secrets(KeySecrets secrets, std::set<std::string> disabled_ids, bool is_confirmed);
   void set_load_error(std::string message);
   void set_pending_changes(bool lacks_revocations, bool lacks_keys);
   // The cache has the revocations of all nodes that answered a request made at `start_time`.
@@ -68,6 +73,7 @@ class KeyCache {
   const std::function<TimePoint()> read_clock_;
   mutable std::shared_mutex mutex_;
   KeySecrets secrets_;
+  std::set<std::string> disabled_ids_;
   std::string load_error_;
   RevocationSet revocations_;
   std::atomic<uint64_t> version_ = 1;

@@ -94,7 +94,7 @@ Result<void> KeyCacheWriter::set_unconfirmed_keys(const Load& load, const KeySet
   ZS_TRY(check_term(load));
   // A rebuild disables every key, which needs no confirmation.
   const bool is_rebuilt = keys.rebuild_revision != 0 && keys.rebuild_revision != rebuild_revision_;
-  if (is_rebuilt || !cache_.is_loaded()) cache_.set_secrets(keys.secrets, /*is_confirmed=*/false);
+  if (is_rebuilt || !cache_.is_loaded()) cache_.set_secrets(keys.secrets, keys.disabled_ids, /*is_confirmed=*/false);
   if (is_rebuilt) {
     // If etcd has lost a session's revision, credentials that were issued with it would escape the next revocation.
     cache_.clear_session_revocations();
@@ -126,7 +126,7 @@ Result<void> KeyCacheWriter::set_confirmed_keys(const Load& load, KeySet keys) {
   const std::scoped_lock lock(mutex_);
   ZS_TRY(check_term(load));
   rebuild_revision_ = keys.rebuild_revision;
-  cache_.set_secrets(std::move(keys.secrets), /*is_confirmed=*/true);
+  cache_.set_secrets(std::move(keys.secrets), std::move(keys.disabled_ids), /*is_confirmed=*/true);
   loaded_key_change_count_ = load.key_change_count;
   if (loaded_key_change_count_ == key_change_count_) up_to_date_time_ = poll_time_;
   publish_pending_changes();

@@ -131,6 +131,11 @@ Task<Result<KeySet>> KeyRegistry::read_enabled_keys() {
     if (keys.rebuild_revision == 0 || enabled_ids.contains(key.access_key_id))
       keys.secrets[key.access_key_id] = key.secret_access_key;
   }
+  if (keys.rebuild_revision != 0) {
+    keys.disabled_ids = list_added_ids(entries, records);
+    for (const AccessKey& key : configured_keys_) keys.disabled_ids.insert(key.access_key_id);
+    for (const std::string& id : enabled_ids) keys.disabled_ids.erase(id);
+  }
   co_return keys;
 }
 

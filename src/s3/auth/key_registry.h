@@ -20,6 +20,7 @@ inline constexpr const char* kSecretPrefix = "/zonestore/access/secrets/";   // 
 struct KeySet {
   KeySecrets secrets;
   std::set<std::string> undecryptable_ids;  // Added keys that need another cluster secret.
+  std::set<std::string> disabled_ids;       // Known keys that a rebuild has disabled. It may include removed ones.
   int64_t rebuild_revision = 0;             // Of kRebuildKey.
 };
 

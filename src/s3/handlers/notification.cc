@@ -6,6 +6,7 @@
 #include "s3/events/webhook_client.h"
 #include "s3/handlers/bucket_documents.h"
 #include "s3/handlers/handlers.h"
+#include "s3/text.h"
 
 namespace zonestore::s3_handlers {
 namespace {
@@ -45,6 +46,21 @@ Result<uint32_t> parse_event_name(std::string_view name) {
                     name);
 }
 
+// As in S3, it has the encoding of a record's key, and no wildcard.
+Result<std::string> decode_filter_value(std::string_view text) {
+  for (size_t index = text.find_first_of("%*"); index != std::string_view::npos;
+       index = text.find_first_of("%*", index + 1)) {
+    if (decode_percent(text.substr(index, 3)).size() == 1 && index + 3 <= text.size()) continue;
+    return make_error(S3Error::kInvalidArgument,
+                      "the Value={} of a FilterRule must be URL-encoded, and has no wildcards: write %25 for %, %2A "
+                      "for *, and %2B for +",
+                      text);
+  }
+  std::string value = decode_percent(text, /*plus_is_space=*/true);
+  if (!value.empty()) ZS_TRY(validate_object_key(value));
+  return value;
+}
+
 Result<void> parse_filter(pugi::xml_node filter, pb::NotificationRule& rule) {
   std::set<bool> seen_names;
   for (const pugi::xml_node element : filter.child("S3Key").children("FilterRule")) {
@@ -57,8 +73,7 @@ Result<void> parse_filter(pugi::xml_node filter, pb::NotificationRule& rule) {
                         "Value, but found Name={}",
                         name);
     }
-    const std::string_view value = element.child_value("Value");
-    if (!value.empty()) ZS_TRY(validate_object_key(value));
+    ZS_ASSIGN(const std::string value, decode_filter_value(element.child_value("Value")));
     (is_prefix ? rule.mutable_prefix() : rule.mutable_suffix())->assign(value);
   }
   return {};

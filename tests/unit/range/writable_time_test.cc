@@ -17,6 +17,27 @@ TEST(WritableTimeTest, CutoffSkipsOutages) {
   EXPECT_EQ(time.find_cutoff_ms(2501), std::nullopt);
 }
 
+TEST(WritableTimeTest, RefusalsAreStoredUntilTheCutoffPassesThem) {
+  WritableTime time;
+  time.add_interval(1000, 2000, kRetainedMs);
+  time.record_refusal("trip", 1500, /*is_storable=*/true);
+  WritableTime loaded;
+  loaded.load_message(time.to_message());
+  EXPECT_EQ(loaded.get_refusal_time_ms("trip"), 1500);
+  EXPECT_EQ(loaded.get_refusal_time_ms("other"), 0);
+  loaded.add_interval(2000, 1500 + kRetainedMs, kRetainedMs);
+  EXPECT_EQ(loaded.get_refusal_time_ms("trip"), 0);
+}
+
+TEST(WritableTimeTest, RefusalThatCannotBeKeptDiscardsTheTime) {
+  WritableTime time;
+  time.add_interval(1000, 2000, kRetainedMs);
+  time.record_refusal("trip", 1500, /*is_storable=*/false);
+  EXPECT_EQ(time.to_message().ByteSizeLong(), 0);
+  for (int index = 0; index < 1024; ++index) time.record_refusal(std::to_string(index), 2000, /*is_storable=*/true);
+  EXPECT_EQ(time.find_cutoff_ms(1), std::nullopt);
+}
+
 TEST(WritableTimeTest, MergedRangesKeepOnlyTheirCommonTime) {
   WritableTime left;
   WritableTime right;

@@ -1,3 +1,4 @@
+#include "simulation/tests/known_issue.h"
 #include "simulation/tests/scenario_fixture.h"
 
 namespace zonestore::simulation {
@@ -89,6 +90,38 @@ TEST_P(ClockSkewTest, TargetWhoseClockIsAheadDoesNotPostponeTheExpiry) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, ClockSkewTest, testing::Values(0, 1, 2));
+
+class MajorityClockSkewTest : public ClockSkewTest {};
+
+TEST_F(MajorityClockSkewTest, ClocksThatJumpAheadExpireNothingEarly) {
+  put_expiring_object();
+  simulator.run_for(100ms);
+  set_two_host_clock_offsets(48h);
+  expect_expiry_after_one_day();
+}
+
+TEST_F(MajorityClockSkewTest, ClocksThatReturnFromThePastExpireNothingEarly) {
+  set_two_host_clock_offsets(-48h);
+  simulator.run_for(2s);
+  put_expiring_object(trip, &get_gateway(/*is_owner=*/true));
+  set_two_host_clock_offsets(0h);
+  simulator.run_for(kMinExpiryAge - 1s);
+  EXPECT_EQ(run_task(client.get_object(trip)).outcome, Outcome::kSucceeded);
+}
+
+TEST_F(MajorityClockSkewTest, RestartAfterAJumpExpiresObjectsEarly) {
+  min_expiry_age = 0s;
+  put_expiring_object();
+  set_two_host_clock_offsets(48h);
+  for (Node* gateway : cluster.get_nodes(Role::kGateway)) {
+    gateway->process.crash_process();
+    gateway->process.set_wall_clock_offset(48h);
+    gateway->process.start_process();
+  }
+  simulator.run_for(kDayLength / 2);
+  EXPECT_KNOWN_ISSUE("bugs/clock-jump-expires-objects.md",
+                     EXPECT_EQ(run_task(client.get_object(trip)).outcome, Outcome::kSucceeded), "Outcome::kSucceeded");
+}
 
 class NineTargetClockSkewTest : public ClockSkewTest {
  protected:
