@@ -158,7 +158,9 @@ def upload_trip(client: Any, bucket: str, key: str, recording: BinaryIO, start: 
                 raise
         # An append whose bytes are already stored succeeds even if further bytes follow them.
         head = head_trip(client, bucket, key)
-        if offset >= size and head["ContentLength"] <= size:
+        if offset >= size > head["ContentLength"]:
+            raise SystemExit(f"{bucket}/{key} was deleted or replaced: it has {head['ContentLength']} of {size} bytes")
+        if offset >= size == head["ContentLength"]:
             return size, size < recorded_size
 
 
@@ -169,7 +171,10 @@ def find_continuation_key(client: Any, bucket: str, key: str, start: int) -> str
 
 
 def upload_recording(path: Path, bucket: str, key: str, is_complete: bool, follows_owner: bool = False) -> None:
-    client = boto3.client("s3", config=Config(retries={"mode": "standard", "total_max_attempts": MAX_ATTEMPT_COUNT}))
+    config = Config(retries={"mode": "standard", "total_max_attempts": MAX_ATTEMPT_COUNT})
+    if follows_owner:  # The owner's address replaces the URL's host, so the path must name the bucket.
+        config = config.merge(Config(s3={"addressing_style": "path"}))
+    client = boto3.client("s3", config=config)
     GenerationCondition(client)
     if follows_owner:
         OwnerRouting(client)

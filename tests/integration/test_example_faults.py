@@ -65,6 +65,38 @@ def test_uploader_does_not_extend_the_successor_of_its_trip(s3, shared_cluster, 
     assert read_object(s3, bucket, KEY) == b"x"
 
 
+def test_uploader_fails_if_its_trip_is_deleted_after_the_last_append(s3, shared_cluster, bucket, tmp_path):
+    (tmp_path / "recording").write_bytes(b"ab")
+
+    def delete_trip(data):
+        if data.startswith(b"HEAD "):
+            s3.delete_object(Bucket=bucket, Key=KEY)
+        return True
+
+    with run_relay(shared_cluster.endpoints[0], on_request=delete_trip) as url:
+        environment = make_client_environment(url, shared_cluster.credentials)
+        command = [*UPLOADER, tmp_path / "recording", bucket, KEY]
+        result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+    assert result.returncode == 1
+    assert "was deleted or replaced" in result.stderr
+
+
+def test_uploader_follows_the_owner_with_virtual_hosted_addressing(s3, shared_cluster, bucket, tmp_path):
+    (tmp_path / "recording").write_bytes(b"ab")
+    (tmp_path / "config").write_text("[default]\ns3 =\n  addressing_style = virtual\n")
+    # It resolves BUCKET.localhost in place of a DNS record.
+    (tmp_path / "sitecustomize.py").write_text(
+        "import socket\n"
+        "resolve_name = socket.getaddrinfo\n"
+        "socket.getaddrinfo = lambda _, *arguments, **options: resolve_name('127.0.0.1', *arguments, **options)\n"
+    )
+    endpoint = shared_cluster.endpoints[0].replace("127.0.0.1", "localhost")
+    environment = make_client_environment(endpoint, shared_cluster.credentials)
+    environment |= {"AWS_CONFIG_FILE": str(tmp_path / "config"), "PYTHONPATH": str(tmp_path)}
+    run_command(*UPLOADER, tmp_path / "recording", bucket, f"vehicle/{KEY}", "--follow-owner", environment=environment)
+    assert read_object(s3, bucket, f"vehicle/{KEY}") == b"ab"
+
+
 def test_uploader_continues_if_its_trip_is_closed_after_the_head(s3, raw_client, shared_cluster, bucket, tmp_path):
     recording = tmp_path / "recording"
     recording.write_bytes(b"ab")

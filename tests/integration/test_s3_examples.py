@@ -128,7 +128,9 @@ def test_uploader_retries_status_507(shared_cluster, tmp_path):
         protocol_version = "HTTP/1.1"
 
         def do_HEAD(self):
-            self.send_error(404)
+            self.send_response(404 if len(bodies) < 3 else 200)
+            self.send_header("Content-Length", "5")
+            self.end_headers()
 
         def do_PUT(self):
             bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
