@@ -29,6 +29,17 @@ bool ignores_closed_connection(const S3Request& request) { return is_from_aws_s3
 
 bool ignores_upload_response(const S3Request& request) { return has_user_agent(request, "Lavf/"); }
 
+// Any client may send Via, which can only withhold a streamed response from that client.
+bool is_http_1_0_client(const S3Request& request) {
+  for (auto [name, proxies] : request.get_headers()) {
+    while (name == "via" && !proxies.empty()) {
+      const std::string_view proxy = trim_whitespace(take_token(proxies, ','));
+      if (proxy.starts_with("1.0 ") || proxy.starts_with("HTTP/1.0 ")) return true;
+    }
+  }
+  return request.http.is_http_1_0;
+}
+
 bool expects_size_of_etag(const S3Request& request) { return is_from_aws_s3_command(request); }
 
 bool accepts_earlier_etag(const S3Request& request, uint64_t start_offset) {

@@ -29,4 +29,7 @@ bool expects_size_of_etag(const S3Request& request);
 // Whether the If-Match of a GET from `start_offset` may name an earlier size of the object.
 bool accepts_earlier_etag(const S3Request& request, uint64_t start_offset);
 
+// Whether the client or a proxy uses HTTP/1.0, in which an aborted body of unknown length looks complete.
+bool is_http_1_0_client(const S3Request& request);
+
 }  // namespace zonestore

@@ -119,7 +119,9 @@ def test_range_resumes_only_the_same_trip(shared_cluster, trip):
 def test_invalid_requests_are_refused(shared_cluster, trip):
     assert trip.raw_client.send_request("GET", trip.path, FOLLOW).error == (404, "NoSuchKey")
     trip.append_bytes(b"data")
-    for headers in ({"x-zonestore-follow": "yes"}, FOLLOW | {"Range": "bytes=0-1"}, FOLLOW | {"Range": "bytes=-1"}):
+    trip.close()  # An accepted request ends.
+    ranges = ("bytes=0-1", "bytes=-1", "bytes=0-1,3-", "bytes=1", "bytes=3-1", "lines=1-")
+    for headers in ({"x-zonestore-follow": "yes"}, *(FOLLOW | {"Range": value} for value in ranges)):
         assert trip.raw_client.send_request("GET", trip.path, headers).error == (400, "InvalidArgument")
     assert trip.raw_client.send_request("GET", f"{trip.path}?partNumber=1", FOLLOW).error == (400, "InvalidRequest")
     assert trip.raw_client.send_request("GET", trip.path, {"x-zonestore-follow": "false"}).body == b"data"
@@ -192,6 +194,19 @@ def test_silent_trip_is_followed_through_both_proxies(shared_cluster, trip, tmp_
         for body in bodies:
             with pytest.raises((ResponseStreamingError, http.client.IncompleteRead)):
                 body.read()
+
+
+@pytest.mark.parametrize("proxy", ["haproxy", "nginx"])
+def test_http_1_0_follower_is_refused_through_a_proxy(shared_cluster, trip, tmp_path, proxy):
+    trip.append_bytes(b"first")
+    with run_proxy(proxy, tmp_path, shared_cluster.endpoints) as url:
+        parts = urlsplit(presign_follow(url, shared_cluster.credentials, trip.bucket))
+        with socket.create_connection((parts.hostname, parts.port), timeout=60) as connection:
+            connection.sendall(f"GET {parts.path}?{parts.query} HTTP/1.0\r\nHost: {parts.netloc}\r\n\r\n".encode())
+            with contextlib.closing(http.client.HTTPResponse(connection)) as response:
+                response.begin()
+                assert response.status == 400
+                assert b"needs HTTP/1.1" in response.read()
 
 
 def test_stream_continues_after_its_owner_is_killed(start_cluster):

@@ -63,10 +63,11 @@ class EmptyObjectService : public ObjectService {
   Task<Result<ListPage>> list_multipart_uploads(ListQuery) override { return NoSuchBucket(); }
   Task<Result<pb::ObjectPlacement>> locate_object(ObjectName) override { return NoSuchBucket(); }
   std::string_view find_owner_endpoint(const ObjectName&) const override { return {}; }
-  std::optional<std::string> get_unready_reason() const override { return std::nullopt; }
+  std::optional<std::string> get_unready_reason() const override { return unready_reason; }
   ClusterVersion get_cluster_version() const override { return cluster_version; }
 
   ClusterVersion cluster_version = kNewClusterVersion;
+  std::optional<std::string> unready_reason;
   // NOLINTEND(readability-named-parameter)
 };
 

@@ -15,7 +15,7 @@ Task<Result<void>> send_keep_alive(S3Request& request, XmlWriter& xml) {
 
 Task<> send_keep_alives(S3Request& request, XmlWriter& xml) {
   // A failure would look like a success to these clients. A body of HTTP/1.0 always ends with its connection.
-  if (request.http.is_http_1_0 || ignores_closed_connection(request)) co_return;
+  if (is_http_1_0_client(request) || ignores_closed_connection(request)) co_return;
   do {
     co_await request.context.runtime.sleep_for(kKeepAliveInterval);
   } while (co_await send_keep_alive(request, xml));

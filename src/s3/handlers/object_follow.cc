@@ -1,5 +1,6 @@
 #include "s3/handlers/conditions.h"
 #include "s3/handlers/handlers.h"
+#include "s3/user_agent.h"
 
 namespace zonestore::s3_handlers {
 namespace {
@@ -12,22 +13,27 @@ constexpr Duration kMaxStallDuration = 10min;
 // A follower that is further behind is paced like a download.
 constexpr uint64_t kMaxUnpacedBytes = uint64_t{256} << 10;
 
-// Returns the offset of the request's Range, if it has a valid one.
+// Returns the offset of the request's Range, if it has one.
 Result<std::optional<uint64_t>> parse_start_offset(const S3Request& request) {
-  const std::optional<ByteRange> range = request.find_header("range").and_then(parse_range);
-  if (!range) return std::nullopt;
-  if (range->suffix_length == 0 && range->end_offset > kOpenLastOffset) return range->start_offset;
-  return make_error(S3Error::kInvalidArgument, "Range={} is invalid with {}: expected bytes=N-",
-                    request.find_header("range").value_or(""), kFollowHeader);
+  const std::optional<std::string_view> header = request.find_header("range");
+  if (!header) return std::nullopt;
+  const std::optional<ByteRange> range = parse_range(*header);
+  if (range && range->suffix_length == 0 && range->end_offset > kOpenLastOffset) return range->start_offset;
+  return make_error(S3Error::kInvalidArgument, "Range={} is invalid with {}: expected bytes=N-", *header,
+                    kFollowHeader);
+}
+
+Result<void> check_gateway_ready(const S3Request& request) {
+  if (const auto reason = request.objects.get_unready_reason())
+    return make_error(ErrorCode::kUnavailable, "{}", *reason);
+  return {};
 }
 
 Result<void> check_follower(const S3Request& request, const ObjectFollower& follower) {
   ZS_TRY(follower.check_version());
   ZS_TRY(request.context.keys.check_current());
   ZS_TRY(request.check_authorization());
-  if (const auto reason = request.objects.get_unready_reason())
-    return make_error(ErrorCode::kUnavailable, "{}", *reason);
-  return {};
+  return check_gateway_ready(request);
 }
 
 // Waits until the client's socket accepts bytes, and reads only that many. So a stalled client holds no buffer.
@@ -86,10 +92,11 @@ Result<bool> is_follow_request(const S3Request& request) {
 Task<Result<void>> follow_object(S3Request& request) {
   request.operation_name = "FollowObject";  // Its duration of hours must not count as the latency of GetObject.
   // A body of HTTP/1.0 ends with its connection, so an abort would look like the object's close.
-  if (request.http.is_http_1_0 || request.find_parameter("partNumber"))
+  if (is_http_1_0_client(request) || request.find_parameter("partNumber"))
     co_return make_error(S3Error::kInvalidRequest, "{} needs HTTP/1.1, and excludes partNumber", kFollowHeader);
   ZS_CO_ASSIGN(std::optional<uint64_t> start_offset, parse_start_offset(request));
   ZS_CO_TRY(request.ticket.admit_follower());
+  ZS_CO_TRY(check_gateway_ready(request));  // After the head, this could only close the connection.
   ZS_CO_ASSIGN(const std::unique_ptr<ObjectFollower> follower, co_await request.objects.follow_object(request.name));
   const pb::ObjectInfo& object = follower->get_object();
   const ClusterVersion cluster_version = request.objects.get_cluster_version();

@@ -153,6 +153,14 @@ TEST_F(AuthenticationTest, CoordinatorOutageStopsOnlyGatewayWithoutKeys) {
   EXPECT_TRUE(service->get_unready_reason());
 }
 
+TEST_F(AuthenticationTest, UnreadyGatewayRefusesAFollowerBeforeTheResponseHead) {
+  FakeRequest request;
+  request.headers.emplace_back("x-zonestore-follow", "true");
+  EXPECT_EQ(send_signed(root_credentials, request), kAccepted);
+  objects.unready_reason = "the gateway is isolated";
+  EXPECT_EQ(send_signed(root_credentials, request), "SlowDown");
+}
+
 TEST(CredentialsTest, ValidatesScopesAndKeys) {
   const AccessKey key = generate_access_key();
   EXPECT_TRUE(validate_access_key(key));
