@@ -30,6 +30,7 @@ The lag is stored only from cluster version 2, because 0.3.0 cannot decode it in
 **Cost.** One varint for an object whose upload crossed a second, and none for others. As in S3, an object can appear with a date in the past, so a program that selects new objects by date must allow for its longest upload.
 
 **Limit.** A date identifies a state only if the owner knows of every earlier state with that second. It has the key's state at the creation of a multipart upload, and the object or tombstone at the commit.
-It misses another object that was written in the upload's first second and deleted during it, if the key's mark of that deletion, which lasts 30 minutes, is gone at the commit. The ETag is not affected.
+0.4.0 missed another object that was written in the upload's first second and deleted during it, if the key's mark of that deletion, which lasts 30 minutes, was gone at the commit.
+Since 0.5.0, an upload to a missing key that lasts that long counts as sharing its second. Its own date then gets 200 or 412. The ETag is not affected.
 
 **Tests.** `test_aws_sync_uploads_a_change_during_the_previous_upload` with both kinds of upload, and `MutationPlanTest.Upload*` and `SlowPut*`.

@@ -117,7 +117,9 @@ class MutationPlanner {
                                 ? std::clamp(start.time_ms, previous_ms, object.modified_ms)
                                 : object.modified_ms;
     object.date_lag_s = static_cast<uint32_t>((object.modified_ms / 1000) - (date_ms / 1000));
-    object.shares_modified_second = previous_ms != 0 && previous_ms / 1000 == date_ms / 1000;
+    // The mark of such an object may have expired.
+    const bool outlasts_marks = !current_ && object.modified_ms - date_ms >= kMarkLifetimeMs;
+    object.shares_modified_second = outlasts_marks || (previous_ms != 0 && previous_ms / 1000 == date_ms / 1000);
   }
 
   Result<void> add_chunks(const WriteRequest& write, StreamId id, uint64_t offset) {

@@ -231,6 +231,14 @@ TEST_F(MutationPlanTest, UploadSharesItsSecondWithAnObjectThatWasDeletedDuringIt
   EXPECT_TRUE(ObjectFields(plan_request(130'000, completion).object()).is_modified_since(120));
 }
 
+TEST_F(MutationPlanTest, UploadThatOutlastsTheMarksMayShareItsSecond) {
+  const pb::RangeRequest completion = create_multipart(120'500);
+  EXPECT_FALSE(ObjectFields(plan_request(120'499 + kMarkLifetimeMs, completion).object()).is_modified_since(120));
+  const ObjectFields uploaded = plan_request(120'500 + kMarkLifetimeMs, completion).object();
+  EXPECT_EQ(uploaded.get_last_modified_s(), 120);
+  EXPECT_TRUE(uploaded.is_modified_since(120));
+}
+
 TEST_F(MutationPlanTest, SlowPutIsDatedByItsStartOnlyAfterTheUpgrade) {
   WriteRequest put;
   put.transfer_ms = 5'000;
