@@ -43,6 +43,7 @@ open problems are those of the commits that it describes. [docs/](../docs) descr
 | | [garbage-collection.md](garbage-collection.md) | Write amplification and admission at 85% fill |
 | | [gc-pacing.md](gc-pacing.md) | Whole outputs, and the rates of GC and writes |
 | | [gc-traffic.md](gc-traffic.md) | The default zone size, and reading a victim once |
+| | [retained-chunks.md](retained-chunks.md) | Maintenance moves the chunks that the download of a deleted object has yet to read |
 | | [leases-and-gc.md](leases-and-gc.md) | Why only a renewed read lease restricts GC |
 | | [full-cluster-deletes.md](full-cluster-deletes.md) | Deletes that need more space than the reserve has |
 | | [zone-exhaustion.md](zone-exhaustion.md) | Why faults used up the reserve, and the rule that each step returns its zones |

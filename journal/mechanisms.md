@@ -36,7 +36,7 @@ for a digest that the source lacks, such as a trip's MD5, and sends them only if
 For GET the owner returns locations. The gateway that holds the client reads the targets itself, hedged across replicas, and
 verifies each chunk's CRC and a hash of its key, version and offset. If GC has moved a chunk, it asks again for the same
 version. Reads have a window, so their backlog waits in the gateway and not ahead of heartbeats.
-To finish after an overwrite or a delete, a GET saves all its locations early, and [leases](../src/range/read_leases.h) their segments. A lease ends when space is short, or when its dead segment would need a repair.
+To finish after an overwrite or a delete, a GET has its owner [retain its chunks](retained-chunks.md). For a later owner, it saves all its locations early, and [leases](../src/range/read_leases.h) their segments. A lease ends when space is short, or when its dead segment would need a repair.
 
 The [followers](../src/gateway/follower_registry.h) of a trip on one thread share a subscription at its owner, which [notifies](../src/gateway/change_notifier.h) them of each commit.
 A notification is only a hint: the bytes come from an ordinary read. A follower reads no more than its socket accepts, so a stalled one holds no buffer.

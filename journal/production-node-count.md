@@ -55,7 +55,7 @@ These were other machines, and slower ones: bare TCP with direct hops gave 39,70
 - A target had about 42 free zones of 768. A zone of exactly 2 MiB holds 31 chunks, and so wastes 3%. Open segments take another 1%. That leaves GC about 5% of the space as garbage, instead of 15%. The shape was kept, because it is that of the earlier runs.
 - Generators ended their warm-up up to 69 s apart, so with owner routing no period had all of them in the phase `measure`. That figure is from the 38 s in which all were in the warm-up at 85%.
 - With 9+3, the fill rose from 22,700 to 30,600 appends/s, and its longest wait fell from 26 to 8 s. The load afterwards was 14,000/s instead of 21,000, so the shorter waits then are no comparison. The count of incomplete segments also includes those of slow targets that were excluded for a moment.
-- 22 downloads were aborted with "no replica returned the record: it is absent". The generators' retries found no violation. I did not check whether those trips had just been deleted. A [live one could be aborted so](bugs/moved-chunks-abort-a-delayed-download.md).
+- 22 downloads were aborted with "no replica returned the record: it is absent". The generators' retries found no violation. I did not check whether those trips had just been deleted, which is [the likely cause](retained-chunks.md#the-aborted-downloads-on-368-machines). A [live one could be aborted so](bugs/moved-chunks-abort-a-delayed-download.md).
 
 ### Open: an overload that sustains itself
 

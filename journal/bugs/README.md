@@ -42,6 +42,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A controller that reached only the targets and etcd kept its term](controller-reaches-only-targets.md)
 - [A controller without gateways or a third failure domain kept long terms](controller-without-required-nodes-keeps-term.md)
 - [A controller that reached no standby and too few targets kept its term](controller-without-standby-links-keeps-term.md)
+- [A conversion, GC or a drain aborted the download of a deleted object](conversion-aborts-download.md)
 - [A last copy that a restart would lose permitted an erasure](corrupt-header-permits-an-erasure.md)
 - [`test_corrupted_drives_of_two_targets` failed in its own `fsync`](corruption-test-fails-in-fsync.md)
 - [A controller in a fast crash loop keeps the leadership, and detects no failure (open)](crash-looping-controller-keeps-term.md)
@@ -90,6 +91,8 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Writes got 507 at a fill of 35% if objects had much metadata](fill-ignores-metadata.md)
 - [The first list of targets includes a spare target, which blocks a rebuild](first-list-includes-spare-target.md)
 - [Targets that stopped just after `init` counted as incomplete in a rebuild](first-targets-count-as-incomplete.md)
+- [A following GET ignored a malformed Range](follow-ignores-invalid-range.md)
+- [With virtual-hosted addressing, the uploader's `--follow-owner` wrote to another bucket](follow-owner-drops-virtual-host-bucket.md)
 - [The followers of one credential took all connections of a gateway](followers-take-all-connections.md)
 - [A rehearsal on a copy of etcd by `--force-new-cluster` reached the live nodes](forced-etcd-copy-reaches-live-nodes.md)
 - [After `--force-new-cluster`, etcd's members can differ, and the status named a remedy that failed](forced-etcd-members-diverge.md)
@@ -166,6 +169,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A new controller that no target could call kept its term](new-controller-takes-targets-for-mounting.md)
 - [After a change of term, responses did not name the owner](new-term-omits-owner-names.md)
 - [Behind nginx, an abandoned append followed a later DELETE](nginx-executes-abandoned-append.md)
+- [Behind nginx, an HTTP/1.0 client took an aborted follow or a failed copy for a success](nginx-hides-abort-from-http-1-0.md)
 - [nginx executed a mutation twice when a gateway died](nginx-repeats-mutations.md)
 - [A notification filter in S3's encoding selected nothing](notification-filter-is-not-decoded.md)
 - [`s3:ListBucket` on an object's ARN allowed listings](object-arn-grants-listing.md)
@@ -363,6 +367,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The health was `ok` while a replaced etcd member was still a learner](unpromoted-learner-is-healthy.md)
 - [The replicas of an unreachable or crash-looping target were never repaired](unreachable-target-is-never-repaired.md)
 - [A drive that fails every read stays healthy](unreadable-drive-gets-repairs.md)
+- [An unready gateway accepted a follower, and aborted it at once](unready-gateway-accepts-follower.md)
 - [A full cluster answered 503 for minutes, with health `ok`](unreclaimable-garbage-prevents-507.md)
 - [The manual admitted etcd versions that lose writes](unsuitable-etcd-versions.md)
 - [During an upgrade, a self-copy in parts got a false 412](upgrade-fails-self-copy-silently.md)

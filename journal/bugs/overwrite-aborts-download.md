@@ -44,20 +44,22 @@ That alone failed at 98 of 100 MiB: the object's last segment also held the next
 does not find it, and such a segment is GC's last candidate. Marking every lease would have kept GC from most segments that the main job reads.
 Moving the deleted version's chunks was not built. It needs log records for readers, and would let a stalled reader deny space to writes.
 
+**Fourth fix (0.5.0).** It was built after all, without log records: the owner [retains the chunks](../retained-chunks.md), and the mechanism above is the fallback.
+
 ## What remains
 
 The two clients still join two objects if the connection closes for any reason and the key was replaced. They name no version, so no server can prevent that.
-The gateway closes a GET of a replaced or deleted version in these cases:
+The gateway closes a GET of a replaced or deleted version only if the owner lacks its chunks:
 
-- The free zones fall to half the pressure at which writes slow down, and the segments that the reader has passed do not supply the rest. Writes have priority. A segment that it shares with live
-  objects is not protected from the GC of another range, nor by a new owner before the first renewal. Repair, a drain or rebalancing can move the saved replicas too.
-- One of its segments [would need a repair](leased-segment-keeps-a-stale-drive.md), because a replica is lost, damaged or draining, or two are unreachable.
-- The lease ends, and GC then resets a segment: the bucket is deleted, no renewal arrives for 10 s, or the owner changes and the version has over 4,096 segments.
-- The version ends before the pages are saved, within one round trip to the owner per 512 chunks.
-- The pages exceed a memory limit: from about 35 GB in 64 KB chunks, or 4 GB if each chunk is in another segment.
+- The range changes its owner, splits or merges after the version has ended, or its index is still loading then. A kept object is not affected.
+- The reader stalls for 4 s while writes need its space, or no renewal arrives for 10 s, or the first one is over 200 ms late.
+- The range would retain over 131,072 chunks, the bucket is deleted, or one of the two gateways runs 0.4.0.
+
+Even then the GET continues from its saved locations, unless GC has moved those chunks or needs their zones, their segment [would need a repair](leased-segment-keeps-a-stale-drive.md),
+or the pages were not saved: that takes one round trip per 512 chunks, and is limited to about 35 GB in 64 KB chunks, or 4 GB if each chunk is in another segment.
 
 **Tests.** `test_get_continues_after_an_overwrite`, `test_zones_of_a_deleted_object_are_reset_only_after_its_get`,
 `test_get_of_a_deleted_object_continues_after_a_failover` `test_get_of_a_deleted_object_continues_although_writes_need_its_zones`,
-`test_stalled_get_of_a_deleted_object_does_not_deny_its_zones_to_writes` and `ReadLeasesTest`. Expected to fail: `test_resumed_download_has_one_version`.
+`test_stalled_get_of_a_deleted_object_does_not_deny_its_zones_to_writes` and `ReadLeasesTest`. Expected to fail: `test_resumed_download_has_one_version` and `LostRetentionTest`.
 
 The third fix first [raised write amplification](../leases-and-gc.md), and now applies only to a GET that has lasted 200 ms.

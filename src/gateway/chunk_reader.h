@@ -36,8 +36,8 @@ class ChunkReader final : public ObjectReader {
   uint64_t get_start_offset() const override { return start_offset_; }
   uint64_t get_end_offset() const override { return end_offset_; }
   Task<Result<BufferChain>> read_next() override;
-  // Saves all remaining locations, and renews the lease on their segments. See ReadLeases. From then on, a caller
-  // that stalls loses its read-ahead.
+  // Saves all remaining locations, and renews the lease on their segments. See RetainedChunks and ReadLeases. From then
+  // on, a caller that stalls loses its read-ahead.
   void retain_version() override;
   uint64_t estimate_chunk_bytes() const override;
   Task<Result<pb::ChunkPage>> locate_chunks(uint64_t offset) override;
@@ -62,8 +62,9 @@ class ChunkReader final : public ObjectReader {
 
   void add_leased_segments(const pb::ChunkPage& page);
   Task<> renew_lease();
-  bool save_page(const pb::ChunkPage& page);
-  Task<> save_pages(uint64_t offset);
+  bool save_page(const pb::ChunkPage& page, std::list<SavedPage>& pages);
+  Task<Result<void>> save_pages(uint64_t offset, std::list<SavedPage>* pages);
+  Task<> maintain_saved_pages(uint64_t offset);
   bool restore_page(uint64_t offset);
   void discard_batches();
   void release_read_ahead();
@@ -78,6 +79,7 @@ class ChunkReader final : public ObjectReader {
   BucketClient client_;
   std::string key_;
   pb::ObjectInfo object_;
+  uint64_t reader_id_ = 0;  // 0 until retain_version().
   uint64_t start_offset_ = 0;
   uint64_t end_offset_ = 0;
   uint64_t position_ = 0;                 // Of the next byte to return.
@@ -86,17 +88,18 @@ class ChunkReader final : public ObjectReader {
 
   pb::ChunkPage page_;
   std::optional<uint64_t> refetch_position_;  // The last one at which a read failed.
-  bool has_deleted_version_ = false;          // `page_` was restored from `saved_pages_`.
+  bool has_deleted_version_ = false;          // According to the owner's last answer.
   int next_chunk_index_ = 0;
   std::list<Batch> batches_;
   Semaphore::Permit returned_memory_;  // The caller holds the previous batch until its next call.
   bool is_scheduling_ = false;
   Condition batch_ended_;
   Condition batch_returned_;
+  Condition chunks_retained_;  // A renewal has found that the version has ended, and that the owner has its chunks.
   std::list<SavedPage> saved_pages_;       // By ascending offset.
   std::set<uint64_t> leased_segment_ids_;  // Each renewal lists them, because the owner may have changed.
   TaskScope scope_;
-  TaskScope retention_scope_;  // Runs renew_lease() and save_pages(), which a failed batch must not cancel.
+  TaskScope retention_scope_;  // Runs renew_lease() and maintain_saved_pages(), which a failed batch must not cancel.
 };
 
 }  // namespace zonestore

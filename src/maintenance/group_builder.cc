@@ -107,7 +107,7 @@ VictimGroup GroupBuilder::take_group(const PlannedGroup& planned) {
   // A partly empty output can only be merged with another victim.
   if (group.victims.size() == 1 && table_.is_groupable(group.victims[0]) &&
       group.victims[0].kind() == pb::SEGMENT_KIND_SURVIVOR &&
-      context_.range.get_index().get_segment_usage(group.victims[0].segment_id()).record_count ==
+      context_.range.get_segment_usage(group.victims[0].segment_id()).record_count ==
           (group.victims[0].has_coding() ? group.victims[0].chunk_count() : group.victims[0].record_limit())) {
     table_.deactivate_victim(group.victims[0].segment_id());
     return {};

@@ -50,7 +50,7 @@ Task<> SegmentRecoder::rewrite_segment(SegmentId segment_id) {
   const pb::Segment* segment = context_.find_segment(segment_id);
   if (segment == nullptr || !needs_recoding(context_.view, *segment) || context_.is_in_use(segment_id)) co_return;
   ZS_PROBE("coding.rewrite_requested");
-  const auto count_chunks = [&] { return context_.range.get_index().get_segment_usage(segment_id).record_count; };
+  const auto count_chunks = [&] { return context_.range.get_segment_usage(segment_id).record_count; };
   const uint64_t chunk_count = count_chunks();
   collector_.request_evacuation(segment_id);
   while (collector_.is_evacuating(segment_id)) co_await context_.runtime.sleep_for(kPollInterval);

@@ -134,7 +134,7 @@ pb::PollSegmentsResponse SharedSegments::answer_poll(const pb::PollSegmentsReque
     const bool is_deposed = range.get_root().epoch() <= segment.epoch();
     if (!is_deposed && !range.is_referenced(segment_id)) continue;
     usage.set_is_referenced(true);
-    const SegmentUsage local = range.get_index().get_segment_usage(segment_id);
+    const SegmentUsage local = range.get_segment_usage(segment_id);
     usage.set_record_count(local.record_count);
     usage.set_payload_bytes(local.payload_bytes);
     if (segment.replica_version() == 0) continue;

@@ -38,9 +38,7 @@ Task<Result<SurvivorList>> list_survivors(const MaintenanceContext& context, con
   std::vector<Survivor> survivors;
   boost::unordered_flat_set<uint32_t> record_numbers;
   size_t listed_count = 0;  // Of those below the record limit.
-  const auto is_complete = [&] {
-    return survivors.size() >= context.range.get_index().get_segment_usage(segment_id).record_count;
-  };
+  const auto is_complete = [&] { return survivors.size() >= context.range.get_segment_usage(segment_id).record_count; };
   const auto add_survivors = [&](const pb::ReadSummaryResponse& page) -> Task<Result<void>> {
     if (std::cmp_greater(page.records_size(), kLookupsPerStep)) co_await context.runtime.wait_for_step();
     for (const pb::RecordHeader& record : page.records()) {

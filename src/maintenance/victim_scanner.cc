@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "format/redundancy_scheme.h"
 #include "format/zone_footer.h"
+#include "range/retained_chunks.h"
 
 namespace zonestore {
 namespace {
@@ -53,6 +54,9 @@ struct VictimScanner::ScanResult {
 Task<Candidates> VictimScanner::find_candidates() {
   const TimePoint now = context_.runtime.get_time();
   table_.start_scan();
+  RetainedChunks& retained = context_.range.get_retained_chunks();
+  retained.release_unneeded_chunks(/*ignores_stalled_readers=*/context_.space.get_headroom().is_low() &&
+                                   is_garbage_mostly_retained_);
   ScanResult scan;
   co_await context_.scan_segments([&](const pb::Segment& segment) { evaluate_segment(segment, scan); });
 
@@ -68,7 +72,9 @@ Task<Candidates> VictimScanner::find_candidates() {
     reclaimable_bytes += static_cast<double>(scan.candidates.conversions.count_freed_zones(*policy) *
                                              context_.targets.get_zones().get_min_zone_capacity());
   }
-  summary_.set_reclaimable_bytes(static_cast<uint64_t>(reclaimable_bytes));
+  const uint64_t retained_bytes = retained.get_payload_bytes() * kReplicaCount;
+  is_garbage_mostly_retained_ = static_cast<double>(retained_bytes) > reclaimable_bytes;
+  summary_.set_reclaimable_bytes(static_cast<uint64_t>(reclaimable_bytes) + retained_bytes);
   for (auto& [key, victims] : scan.candidates.victims) std::ranges::sort(victims, std::greater(), &Victim::score);
 
   // In a small cluster most garbage may be in the log's tail, which only a checkpoint makes collectable.
@@ -119,7 +125,7 @@ void VictimScanner::evaluate_segment(const pb::Segment& segment, ScanResult& sca
     return;
   if (context_.is_in_use(segment_id)) {
     if (segment.kind() != pb::SEGMENT_KIND_LOG || segment.record_limit() == 0) return;
-    scan.tail_garbage += segment.record_limit() - context_.range.get_index().get_segment_usage(segment_id).record_count;
+    scan.tail_garbage += segment.record_limit() - context_.range.get_segment_usage(segment_id).record_count;
     scan.tail_reclaimable_count += 1 - utilization;
     return;
   }
@@ -168,13 +174,12 @@ void VictimScanner::add_conversion(const pb::Segment& segment, ScanResult& scan)
     return;
   }
   if (table_.must_borrow() && table_.get_quota().has_other_references(segment)) return;
-  scan.candidates.conversions.add_segment(
-      {.segment_id = segment_id,
-       .age_class = context_.range.get_age_class(segment_id),
-       .data_time_ms = segment.data_time_ms(),
-       .zone_count = table_.get_live_zone_count(segment),
-       .record_count = context_.range.get_index().get_segment_usage(segment_id).record_count},
-      *policy);
+  scan.candidates.conversions.add_segment({.segment_id = segment_id,
+                                           .age_class = context_.range.get_age_class(segment_id),
+                                           .data_time_ms = segment.data_time_ms(),
+                                           .zone_count = table_.get_live_zone_count(segment),
+                                           .record_count = context_.range.get_segment_usage(segment_id).record_count},
+                                          *policy);
 }
 
 void VictimScanner::add_candidate(const pb::Segment& segment, double utilization, CandidateMap& candidates) const {
@@ -188,7 +193,7 @@ void VictimScanner::add_candidate(const pb::Segment& segment, double utilization
     if (sum_pressures(context_.space, RedundancyScheme(segment).list_target_ids()) == 0) return;
     const uint32_t data_count = table_.get_output_policy(segment).value_or(CodingPolicy{.data_count = 1}).data_count;
     victim.utilization = table_.get_utilization(segment);
-    victim.record_count = context_.range.get_index().get_segment_usage(segment_id).record_count;
+    victim.record_count = context_.range.get_segment_usage(segment_id).record_count;
     if (victim.utilization > 0)
       victim.output_ratio = table_.get_live_zone_count(segment) / data_count / victim.utilization;
   }

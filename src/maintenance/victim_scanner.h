@@ -52,7 +52,8 @@ class VictimScanner {
   TripleCounts& triples_;
   pb::GcSummary summary_;
   double garbage_bytes_ = 0;
-  uint64_t evicted_tail_garbage_ = 0;  // The dead records in the log's tail when it was last evicted.
+  bool is_garbage_mostly_retained_ = false;  // Readers hold more than GC could otherwise reclaim.
+  uint64_t evicted_tail_garbage_ = 0;        // The dead records in the log's tail when it was last evicted.
   TimePoint next_eviction_time_;
 };
 

@@ -39,7 +39,7 @@ void VictimTable::start_scan() {
 }
 
 double VictimTable::get_live_fraction(const pb::Segment& segment, const PeerUsage& peers) const {
-  SegmentUsage usage = context_.range.get_index().get_segment_usage(segment.segment_id());
+  SegmentUsage usage = context_.range.get_segment_usage(segment.segment_id());
   usage.record_count += peers.usage.record_count;
   usage.payload_bytes += peers.usage.payload_bytes;
   const auto layout = layouts_.find(segment.segment_id());
@@ -138,7 +138,7 @@ std::optional<CodingPolicy> VictimTable::get_output_policy(const pb::Segment& vi
       policy = borrowed;
   }
   // Small records get a narrow code however often they are rewritten.
-  const uint64_t record_count = context_.range.get_index().get_segment_usage(victim.segment_id()).record_count;
+  const uint64_t record_count = context_.range.get_segment_usage(victim.segment_id()).record_count;
   if (policy && record_count > 0) {
     policy->data_count =
         static_cast<uint32_t>(std::clamp<double>(zone_count / static_cast<double>(record_count) * kMaxCodedRecordCount,

@@ -19,10 +19,11 @@ bool drops_chunk(const LogRecord& record, const LiveChunk& chunk) {
 
 }  // namespace
 
-Result<std::optional<LiveChunk>> identify_live_chunk(ObjectIndex& index, SegmentId segment_id,
+Result<std::optional<LiveChunk>> identify_live_chunk(CommittedState& state, SegmentId segment_id,
                                                      const pb::RecordHeader& record) {
   const RecordLocation location{segment_id, record.record_number(), record.payload_length()};
-  if (!index.is_chunk_live(location)) return std::nullopt;
+  if (!state.get_index().is_chunk_live(location) && !state.get_retained_chunks().contains(location))
+    return std::nullopt;
   std::optional<LiveChunk> chunk = decode_logged_chunk(record.metadata());
   if (!chunk) {
     return make_error(ErrorCode::kCorruption, "record_number={} of segment={:016x} is not a chunk",

@@ -8,8 +8,8 @@
 
 namespace zonestore {
 
-// Returns the chunk in `record` if the index locates it there.
-Result<std::optional<LiveChunk>> identify_live_chunk(ObjectIndex& index, SegmentId segment_id,
+// Returns the chunk in `record` if the index locates it there, or if it is retained.
+Result<std::optional<LiveChunk>> identify_live_chunk(CommittedState& state, SegmentId segment_id,
                                                      const pb::RecordHeader& record);
 
 // Returns at least one record. Together they make each of `moves` to `destination` whose chunk is still at its

@@ -54,10 +54,10 @@ void CommittedState::apply_object_effects(std::string_view key, const pb::LogRec
   }
 
   for (const pb::StreamId& id : record.drop_streams()) {
+    if (id.stream() == 0 && !retained_chunks_.retain_version(index_, key, id.version()))
+      read_leases_.end_version(id.version());
     index_.drop_stream(key, to_stream_id(id));
-    if (id.stream() != 0) continue;
-    read_leases_.end_version(id.version());
-    kept_trips_.remove_version(key, id.version());
+    if (id.stream() == 0) kept_trips_.remove_version(key, id.version());
   }
   if (record.has_put_object()) index_.put_object(key, record.put_object());
   if (record.has_set_attributes()) index_.set_attributes(key, record.set_attributes());

@@ -11,6 +11,7 @@
 #include "range/kept_trip_table.h"
 #include "range/quota_guard.h"
 #include "range/read_leases.h"
+#include "range/retained_chunks.h"
 #include "range/segment_table.h"
 #include "range/writable_time.h"
 
@@ -25,7 +26,7 @@ inline bool is_primary_range(const pb::RangeRoot& root, const pb::Segment& segme
 class CommittedState {
  public:
   CommittedState(Runtime& runtime, BlockStore& store, const pb::KeyInterval& interval, const IndexOptions& options)
-      : index_(runtime, store, interval, options) {}
+      : index_(runtime, store, interval, options), retained_chunks_(runtime) {}
 
   // Changes to the segment table and the buckets are idempotent, so a manifest may be ahead of its LSN in them.
   void apply_record(const LogRecord& record, RecordLocation location) {
@@ -49,8 +50,16 @@ class CommittedState {
     }
   }
 
-  // Not a result of records, and in no checkpoint.
+  // These two are not a result of records, and in no checkpoint.
   ReadLeases& get_read_leases() { return read_leases_; }
+  RetainedChunks& get_retained_chunks() { return retained_chunks_; }
+  // The index's usage and that of the retained chunks.
+  SegmentUsage get_segment_usage(SegmentId segment_id) const {
+    const SegmentUsage live = index_.get_segment_usage(segment_id);
+    const SegmentUsage retained = retained_chunks_.get_segment_usage(segment_id);
+    return {.record_count = live.record_count + retained.record_count,
+            .payload_bytes = live.payload_bytes + retained.payload_bytes};
+  }
 
   EventBacklog& get_event_backlog() { return events_; }
   KeptTripTable& get_kept_trips() { return kept_trips_; }
@@ -60,9 +69,9 @@ class CommittedState {
   SegmentTable& get_segment_table() { return table_; }
   const std::map<SegmentId, pb::Segment>& get_segments() const { return table_.get_segments(); }
   Result<const pb::Segment*> find_segment(SegmentId segment_id) const { return table_.find_segment(segment_id); }
-  // True if the index, the root or a checkpoint refers to the segment, or if that is not yet known.
+  // True if the index, a retained chunk, the root or a checkpoint refers to the segment, or if that is not yet known.
   bool is_referenced(SegmentId segment_id) const {
-    return !index_.has_exact_usage() || index_.get_segment_usage(segment_id).record_count > 0 ||
+    return !index_.has_exact_usage() || get_segment_usage(segment_id).record_count > 0 ||
            table_.get_state(segment_id) != SegmentState::kClosed;
   }
 
@@ -93,6 +102,7 @@ class CommittedState {
   ObjectIndex index_;
   SegmentTable table_;
   ReadLeases read_leases_;
+  RetainedChunks retained_chunks_;
   std::map<uint64_t, uint64_t> closed_generations_;  // By bucket id.
   std::map<uint64_t, pb::BucketPolicy> bucket_policies_;
   bool has_notification_rules_ = false;

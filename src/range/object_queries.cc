@@ -27,26 +27,9 @@ Result<pb::ObjectInfo> find_version(ObjectIndex& index, const std::string& key, 
   return *std::move(object);
 }
 
-Result<pb::RangeResponse> read_object(CommittedState& state, const std::string& key, const pb::ReadOperation& read) {
-  pb::RangeResponse response;
-  if (read.reads_tombstone()) {
-    ZS_ASSIGN(const KeyState key_state, state.get_index().find_key(key));
-    if (!state.get_index().is_bucket_deleted(get_bucket_id(key)))
-      response.set_deleted_ms(key_state.deleted_ms.value_or(0));
-    response.set_deleted_append_stamp(key_state.deleted_append_stamp);
-    return response;
-  }
-  ZS_ASSIGN(*response.mutable_object(), find_version(state.get_index(), key, read.version()));
-
-  const uint64_t version = response.object().version();
-  const auto [start, end] = clamp_read_range(read, response.object().size());
-  if (start >= end) return response;
-
-  const size_t max_count = read.version() == 0 ? kFirstPageChunkCount : kPageChunkCount;
-  ZS_ASSIGN(const std::vector<ObjectChunk> chunks, state.get_index().list_chunks(key, version, start, end, max_count));
-  if (chunks.empty() || chunks.front().object_offset > start)
-    return make_error(ErrorCode::kCorruption, "the index has no chunk at offset={}", start);
-  pb::ChunkPage& page = *response.mutable_chunks();
+// Requires: `chunks` is not empty.
+Result<void> fill_chunk_page(CommittedState& state, const std::string& key, uint64_t version,
+                             const std::vector<ObjectChunk>& chunks, pb::ChunkPage& page) {
   page.set_first_offset(chunks.front().object_offset);
   uint64_t offset = page.first_offset();
   boost::unordered_flat_map<SegmentId, uint32_t> segment_indexes;
@@ -71,6 +54,54 @@ Result<pb::RangeResponse> read_object(CommittedState& state, const std::string& 
     page.add_record_numbers(chunk.location.record_number);
     page.add_content_tags(compute_content_tag(key, version, chunk.stream, chunk.stream_offset));
   }
+  return {};
+}
+
+// The chunks of a dropped version may be retained, and those of a kept object are still in the index. Returns nothing
+// if the owner lacks the reader's next chunk. The response to a renewal has an empty page.
+Result<std::optional<pb::RangeResponse>> read_ended_version(CommittedState& state, const std::string& key,
+                                                            const pb::ReadOperation& read) {
+  const bool is_renewal = read.needed_end_offset() > 0;
+  const uint64_t start = is_renewal ? read.needed_start_offset() : read.start_offset();
+  const uint64_t end = is_renewal ? read.needed_end_offset() : read.end_offset();
+  const size_t max_count = is_renewal ? 1 : kPageChunkCount;
+  pb::RangeResponse response;
+  pb::ChunkPage& page = *response.mutable_chunks();
+  if (start >= end) return response;
+  std::vector<ObjectChunk> chunks = state.get_retained_chunks().list_chunks(read.version(), start, end, max_count);
+  if (chunks.empty()) {
+    ZS_ASSIGN(chunks, state.get_index().list_chunks(key, read.version(), start, end, max_count));
+  }
+  if (chunks.empty() || chunks.front().object_offset > start) return std::nullopt;
+  if (!is_renewal) ZS_TRY(fill_chunk_page(state, key, read.version(), chunks, page));
+  return response;
+}
+
+Result<pb::RangeResponse> read_object(CommittedState& state, const std::string& key, const pb::ReadOperation& read) {
+  pb::RangeResponse response;
+  if (read.reads_tombstone()) {
+    ZS_ASSIGN(const KeyState key_state, state.get_index().find_key(key));
+    if (!state.get_index().is_bucket_deleted(get_bucket_id(key)))
+      response.set_deleted_ms(key_state.deleted_ms.value_or(0));
+    response.set_deleted_append_stamp(key_state.deleted_append_stamp);
+    return response;
+  }
+  Result<pb::ObjectInfo> object = find_version(state.get_index(), key, read.version());
+  if (read.reader_id() != 0 && has_error(object, ErrorCode::kObjectChanged)) {
+    ZS_ASSIGN(std::optional<pb::RangeResponse> ended, read_ended_version(state, key, read));
+    if (ended) return *std::move(ended);
+  }
+  ZS_ASSIGN(*response.mutable_object(), std::move(object));
+
+  const uint64_t version = response.object().version();
+  const auto [start, end] = clamp_read_range(read, response.object().size());
+  if (start >= end) return response;
+
+  const size_t max_count = read.version() == 0 ? kFirstPageChunkCount : kPageChunkCount;
+  ZS_ASSIGN(const std::vector<ObjectChunk> chunks, state.get_index().list_chunks(key, version, start, end, max_count));
+  if (chunks.empty() || chunks.front().object_offset > start)
+    return make_error(ErrorCode::kCorruption, "the index has no chunk at offset={}", start);
+  ZS_TRY(fill_chunk_page(state, key, version, chunks, *response.mutable_chunks()));
   return response;
 }
 

@@ -72,8 +72,9 @@ void QueryExecutor::execute_query(RangeOperation& operation, Result<void> wait_s
     operation.start_task(repeat_query(operation));
   } else {
     operation.get_call().response->set_is_undecided(is_undecided);
-    state.get_read_leases().record_read(operation.get_call().request->read(), *operation.get_call().response,
-                                        runtime_.get_time());
+    const pb::ReadOperation& read = operation.get_call().request->read();
+    state.get_read_leases().record_read(read, *operation.get_call().response, runtime_.get_time());
+    state.get_retained_chunks().record_read(read, *operation.get_call().response);
     operation.start_task(operation.confirm_answer(log_, std::move(status)));
   }
 }

@@ -379,6 +379,12 @@ bool Range::is_referenced(SegmentId segment_id) const {
 
 uint64_t Range::get_unclaimed_bytes() const { return parts_->log_space.get_unclaimed_bytes(); }
 
+SegmentUsage Range::get_segment_usage(SegmentId segment_id) const {
+  return parts_->state.get_segment_usage(segment_id);
+}
+
+RetainedChunks& Range::get_retained_chunks() { return parts_->state.get_retained_chunks(); }
+
 bool Range::has_reader_of_ended_version(SegmentId segment_id) {
   return parts_->state.get_read_leases().has_reader_of_ended_version(segment_id, parts_->runtime.get_time());
 }
@@ -396,14 +402,22 @@ void Range::evict_segment(SegmentId segment_id) {
 }
 
 Result<std::optional<LiveChunk>> Range::find_live_chunk(SegmentId segment_id, const pb::RecordHeader& record) {
-  return identify_live_chunk(get_index(), segment_id, record);
+  return identify_live_chunk(parts_->state, segment_id, record);
 }
 
 Task<Result<void>> Range::commit_moves(pb::Segment destination, std::vector<ChunkMove> moves) {
+  // Any of these chunks may be retained by the time of the commit.
+  std::vector<std::pair<RecordLocation, uint32_t>> relocations;
+  relocations.reserve(moves.size());
+  for (const ChunkMove& move : moves) relocations.emplace_back(move.chunk.location, move.new_record_number);
+  const auto pin = parts_->allocator.pin_segment(destination.segment_id());
   ZS_CO_ASSIGN(std::vector<LogWrite> writes,
                plan_chunk_moves(get_index(), parts_->log.list_pending_drops(), destination, std::move(moves)));
   writes.back().pin = parts_->allocator.pin_segment(destination.segment_id());
-  co_return co_await parts_->log.commit_records(std::move(writes));
+  ZS_CO_TRY(co_await parts_->log.commit_records(std::move(writes)));
+  for (const auto& [location, record_number] : relocations)
+    get_retained_chunks().move_chunk(location, {destination.segment_id(), record_number, location.length});
+  co_return {};
 }
 
 Task<Result<void>> Range::commit_copies(pb::Segment destination, uint64_t bucket_generation,

@@ -19,6 +19,8 @@
 
 namespace zonestore {
 
+class RetainedChunks;
+
 class QuotaGuard;
 class EventBacklog;
 class RangeOperation;
@@ -84,10 +86,13 @@ class Range : public std::enable_shared_from_this<Range> {
   bool is_in_root(SegmentId segment_id) const;
   // See SegmentTable::get_age_class().
   AgeClass get_age_class(SegmentId segment_id) const;
-  // True if the index, the root, the installed checkpoint or a pin refers to the segment, if a rebuild of etcd may need
-  // it, or if usage is not yet exact.
-  // For an entry of the table, or a segment of an earlier epoch, false is permanent unless the caller pins it again.
+  // True if the index, a retained chunk, the root, the installed checkpoint or a pin refers to the segment, if a
+  // rebuild of etcd may need it, or if usage is not yet exact. For an entry of the table, or a segment of an earlier
+  // epoch, false is permanent unless the caller pins it again.
   bool is_referenced(SegmentId segment_id) const;
+  // The records that an evacuation must copy: those of the index, and the retained chunks.
+  SegmentUsage get_segment_usage(SegmentId segment_id) const;
+  RetainedChunks& get_retained_chunks();
   // Whether a running reader may have locations in the segment. See ReadLeases.
   bool has_read_lease(SegmentId segment_id);
   bool has_reader_of_ended_version(SegmentId segment_id);
@@ -103,7 +108,7 @@ class Range : public std::enable_shared_from_this<Range> {
   // See ReservedSpace.
   uint64_t get_unclaimed_bytes() const;
 
-  // Returns the chunk in `record` if the index locates it there. Requires: get_index().has_exact_usage().
+  // Returns the chunk in `record` if it is live or retained there. Requires: get_index().has_exact_usage().
   Result<std::optional<LiveChunk>> find_live_chunk(SegmentId segment_id, const pb::RecordHeader& record);
   // Adds or updates `destination`, and moves the chunks that have not changed. All commit together.
   Task<Result<void>> commit_moves(pb::Segment destination, std::vector<ChunkMove> moves);

@@ -12,10 +12,14 @@ bool is_single_batch(const pb::ChunkPage& page, uint64_t end_offset) {
   return page_bytes <= kSingleBatchBytes && page.first_offset() + page_bytes >= end_offset;
 }
 
+bool needs_read_lease(const pb::ReadOperation& read, const pb::RangeResponse& response) {
+  return response.has_object() && !response.chunks().lengths().empty() &&
+         !is_single_batch(response.chunks(), clamp_read_range(read, response.object().size()).second);
+}
+
 void ReadLeases::record_read(const pb::ReadOperation& read, const pb::RangeResponse& response, TimePoint now) {
   remove_expired_leases(now);
-  const bool needs_lease = !response.chunks().lengths().empty() &&
-                           !is_single_batch(response.chunks(), clamp_read_range(read, response.object().size()).second);
+  const bool needs_lease = needs_read_lease(read, response);
   const uint64_t version = needs_lease ? response.object().version() : read.version();
   auto entry = leases_by_version_.find(version);
   if (entry == leases_by_version_.end()) {
@@ -31,7 +35,8 @@ void ReadLeases::record_read(const pb::ReadOperation& read, const pb::RangeRespo
     if (lease.has_ended_version) ++ended_lease_counts_[segment_id];
   };
   lease.is_renewed |= !read.leased_segment_ids().empty() || !response.has_object();
-  if (!response.has_object()) end_version(version);  // It may have ended at an earlier owner.
+  // It may have ended at an earlier owner.
+  if (!response.has_object() && !response.has_chunks()) end_version(version);
   for (const SegmentId segment_id : read.leased_segment_ids()) add_segment(segment_id);
   for (const pb::Segment& segment : response.chunks().segments()) add_segment(segment.segment_id());
 }

@@ -19,6 +19,8 @@ inline constexpr Duration kReadLeaseDuration = 10s;
 
 // Whether one batch reads all of `page`, and that reaches `end_offset`. Such a read needs no lease.
 bool is_single_batch(const pb::ChunkPage& page, uint64_t end_offset);
+// Whether `response` lists chunks of a live object, and more than one batch reads them.
+bool needs_read_lease(const pb::ReadOperation& read, const pb::RangeResponse& response);
 
 // The segments whose locations running readers have, by object version. It is a hint that delays the release of dead
 // segments, and exists only in memory. Without it, a read of a deleted version fails, but never returns other bytes.
@@ -29,8 +31,8 @@ class ReadLeases {
   void record_read(const pb::ReadOperation& read, const pb::RangeResponse& response, TimePoint now);
   // A new owner counts every segment as leased until the previous owner's readers have had time to renew.
   void start_grace_period(TimePoint now) { grace_end_time_ = now + kReadLeaseDuration; }
-  // The version has been deleted or replaced, so its readers cannot follow the moves of GC. Has no effect on a lease
-  // that no reader has renewed.
+  // The version has ended without RetainedChunks, so its readers cannot follow the moves of GC. Has no effect on a
+  // lease that no reader has renewed.
   void end_version(uint64_t version);
   bool is_leased(SegmentId segment_id, TimePoint now);
   bool has_reader_of_ended_version(SegmentId segment_id, TimePoint now);

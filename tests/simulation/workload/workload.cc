@@ -164,7 +164,9 @@ Task<> Workload::read_object(ObjectName name) {
     range.start_offset = random_.draw_integer(0, get_last_observation(name).size.value_or(0));
     range.end_offset = range.start_offset + length;
   }
-  const Response response = co_await client_.get_object(name, range, draw_call_options());
+  CallOptions options = draw_call_options();
+  options.retains_version = true;
+  const Response response = co_await client_.get_object(name, range, options);
   read_bytes_ += response.observation.bytes.size();
   store_observation(name, response);
 }

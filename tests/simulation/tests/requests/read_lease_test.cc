@@ -5,7 +5,8 @@ namespace zonestore::simulation {
 namespace {
 
 // One target per failure domain, and an object that is alone in its segments. A GET reads one batch ahead.
-class ReadLeaseTest : public RebuildTest {
+// With the parameter, the owner restarts after the delete, so the GET has only its lease, and no RetainedChunks.
+class ReadLeaseTest : public RebuildTest, public testing::WithParamInterface<bool> {
  protected:
   static constexpr uint64_t kObjectSize = 16 * kChunkSize;
 
@@ -37,6 +38,11 @@ class ReadLeaseTest : public RebuildTest {
     });
     simulator.run_for(1s);
     EXPECT_EQ(delete_object(object.key).outcome, Outcome::kSucceeded);
+    if (GetParam()) {
+      Node& owner = get_gateway(/*is_owner=*/true);
+      owner.process.crash_process();
+      owner.process.start_process();
+    }
     simulator.run_for(3s);
   }
 
@@ -68,7 +74,7 @@ class ReadLeaseTest : public RebuildTest {
   TaskScope get_scope;
 };
 
-TEST_F(ReadLeaseTest, LeasedSegmentWithLostReplicasDoesNotPreventErasure) {
+TEST_P(ReadLeaseTest, LeasedSegmentWithLostReplicasDoesNotPreventErasure) {
   delete_during_get(/*transfer_delay=*/10min);
   for (Node* target : {holders[0], holders[1]}) {
     destroy_target(*target);
@@ -80,7 +86,7 @@ TEST_F(ReadLeaseTest, LeasedSegmentWithLostReplicasDoesNotPreventErasure) {
   expect_writes_after_stale_drive();
 }
 
-TEST_F(ReadLeaseTest, LeasedSegmentWithADamagedReplicaDoesNotPreventErasure) {
+TEST_P(ReadLeaseTest, LeasedSegmentWithADamagedReplicaDoesNotPreventErasure) {
   delete_during_get(/*transfer_delay=*/10min);
   damage_full_zones(*holders[0], /*byte_count=*/20);
   simulator.run_for(60s);  // The scrubber finds the damage.
@@ -88,7 +94,7 @@ TEST_F(ReadLeaseTest, LeasedSegmentWithADamagedReplicaDoesNotPreventErasure) {
   expect_writes_after_stale_drive();
 }
 
-TEST_F(ReadLeaseTest, LeaseOutlastsTheRestartOfATarget) {
+TEST_P(ReadLeaseTest, LeaseOutlastsTheRestartOfATarget) {
   delete_during_get(/*transfer_delay=*/20s);
   holders[0]->process.crash_process();
   simulator.run_for(5s);
@@ -96,7 +102,7 @@ TEST_F(ReadLeaseTest, LeaseOutlastsTheRestartOfATarget) {
   expect_complete_get();
 }
 
-TEST_F(ReadLeaseTest, GetOfADeletedObjectRetriesUnavailableTargets) {
+TEST_P(ReadLeaseTest, GetOfADeletedObjectRetriesUnavailableTargets) {
   delete_during_get(/*transfer_delay=*/5s);
   simulator.run_for(4s);  // The first batch has been returned.
   int refused_count = 0;
@@ -112,14 +118,20 @@ TEST_F(ReadLeaseTest, GetOfADeletedObjectRetriesUnavailableTargets) {
   cluster.get_network().filter_request = previous_filter;
 }
 
-// On that error, the S3 layer opens the current version.
-TEST_F(ReadLeaseTest, FailureBeforeTheFirstByteReportsTheChangedObject) {
+// On kObjectChanged, the S3 layer opens the current version.
+TEST_P(ReadLeaseTest, LostReplicaBeforeTheFirstByteIsRepairedOrReportsTheChangedObject) {
   delete_during_get(/*transfer_delay=*/20s);
   destroy_target(*holders[0]);
   holders[0]->process.start_process();
-  run_task(get_scope.join_tasks());
-  EXPECT_TRUE(get_response.has_error(ErrorCode::kObjectChanged)) << get_response.error.value_or(Error()).message;
+  if (GetParam()) {
+    run_task(get_scope.join_tasks());
+    EXPECT_TRUE(get_response.has_error(ErrorCode::kObjectChanged)) << get_response.error.value_or(Error()).message;
+  } else {
+    expect_complete_get();
+  }
 }
+
+INSTANTIATE_TEST_SUITE_P(, ReadLeaseTest, testing::Bool());
 
 class ReadLeaseDrainTest : public ReadLeaseTest {
  protected:
@@ -127,7 +139,7 @@ class ReadLeaseDrainTest : public ReadLeaseTest {
 };
 
 // The pause stands for any wait between the owner's answer and the targets', such as that in the ReadWindow.
-TEST_F(ReadLeaseDrainTest, GetFollowsMovedChunksAfterALongWait) {
+TEST_P(ReadLeaseDrainTest, GetFollowsMovedChunksAfterALongWait) {
   start_task(get_scope, [this]() -> Task<> {
     get_response =
         co_await client.get_object(object, {}, {.gateway = &reader_gateway, .timeout = 1h, .transfer_delay = 60s});
@@ -141,7 +153,7 @@ TEST_F(ReadLeaseDrainTest, GetFollowsMovedChunksAfterALongWait) {
   expect_complete_get();
 }
 
-TEST_F(ReadLeaseDrainTest, RebuildNeedsNoRemovedTargetOfALeasedSegment) {
+TEST_P(ReadLeaseDrainTest, RebuildNeedsNoRemovedTargetOfALeasedSegment) {
   append_chunks(1);
   delete_during_get(/*transfer_delay=*/10min);
   AdminClient& admin = cluster.get_admin_client();
@@ -157,6 +169,8 @@ TEST_F(ReadLeaseDrainTest, RebuildNeedsNoRemovedTargetOfALeasedSegment) {
   ASSERT_EQ(get_rebuild_error(), "");
   expect_complete_trip();
 }
+
+INSTANTIATE_TEST_SUITE_P(, ReadLeaseDrainTest, testing::Bool());
 
 }  // namespace
 }  // namespace zonestore::simulation
