@@ -31,4 +31,7 @@ Each of these is one run on real processes with keys of 1 KB, until the first re
 
 A new object or part is charged for its key once, but its chunk stores that key twice more. So the limit for those is about three times the sum of the quota and the free 1 MiB, and not twice.
 
-**Tests.** `test_tiny_appends_cannot_grow_without_limit`, `test_small_appends_count_across_restarts_and_while_their_object_is_kept` and `test_self_copy_keeps_no_overhead_that_the_quota_forgets`.
+An independent tester (a model) suspected that a ranged part copy of 2 MiB could keep about 500 tiny chunks, because large chunks outside the range raise the page's mean.
+I wrote a fix, but its test passed without it: a page ends with the range, so only the two partial chunks count in excess, which allows 140 chunks instead of 128. I kept only the test.
+
+**Tests.** `test_ranged_part_copy_merges_the_tiny_chunks_of_its_range`, `test_tiny_appends_cannot_grow_without_limit`, `test_small_appends_count_across_restarts_and_while_their_object_is_kept` and `test_self_copy_keeps_no_overhead_that_the_quota_forgets`.

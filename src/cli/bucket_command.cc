@@ -12,11 +12,25 @@ namespace zonestore {
 
 namespace {
 
-// The carriage return, the zero-width space, marks of direction, the word joiner, and the byte order mark. Scripts
-// need the other joiners.
+// The carriage return, the line and paragraph separators, and Unicode's Default_Ignorable_Code_Point, except for the
+// joiners, variation selectors and tags that scripts and emoji need. UTF-8 has the order of the code points.
 bool has_invisible_character(std::string_view text) {
-  constexpr std::array kCharacters = {"\r", "\u200b", "\u200e", "\u200f", "\u2060", "\ufeff"};
-  return std::ranges::any_of(kCharacters, [&](const char* character) { return text.contains(character); });
+  using Range = std::pair<std::string_view, std::string_view>;
+  // NOLINTBEGIN(misc-misleading-bidirectional): the source has only escapes.
+  constexpr std::array kRanges = {
+      Range{"\r", "\r"},         Range{"\u00ad", "\u00ad"},         Range{"\u061c", "\u061c"},
+      Range{"\u115f", "\u1160"}, Range{"\u17b4", "\u17b5"},         Range{"\u200b", "\u200b"},
+      Range{"\u200e", "\u200f"}, Range{"\u2028", "\u202e"},         Range{"\u2060", "\u206f"},
+      Range{"\u3164", "\u3164"}, Range{"\ufeff", "\ufeff"},         Range{"\uffa0", "\uffa0"},
+      Range{"\ufff0", "\ufffb"}, Range{"\U0001d173", "\U0001d17a"}, Range{"\U000e0000", "\U000e001f"}};
+  // NOLINTEND(misc-misleading-bidirectional)
+  for (; !text.empty(); text.remove_prefix(1)) {
+    for (const auto& [first, last] : kRanges) {
+      const std::string_view character = text.substr(0, first.size());
+      if (first <= character && character <= last) return true;
+    }
+  }
+  return false;
 }
 
 bool has_outer_space(std::string_view text) {

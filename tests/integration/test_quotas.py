@@ -142,6 +142,27 @@ def test_self_copy_keeps_no_overhead_that_the_quota_forgets(start_cluster):
     assert len(content) <= copy_bytes < 1.5 * len(content)
 
 
+def test_ranged_part_copy_merges_the_tiny_chunks_of_its_range(start_cluster):
+    """The large chunks after the range must not count towards the mean size of the copied ones."""
+    cluster = start_cluster(**SHAPE)
+    s3, bucket, key = connect_client(cluster), "trips", "k" * 1024
+    s3.create_bucket(Bucket=bucket)
+    content = b""
+    for chunk in [os.urandom(size) for size in [2 * MIB] + [1] * 400 + [4 * MIB] * 2]:
+        append_object(s3, bucket, key, len(content), chunk)
+        content += chunk
+    length = 2 * MIB + 400
+    upload = {"Bucket": bucket, "Key": "c" * 1024}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    earlier_bytes = cluster.sum_metric("target-0", "zonestore_drive_written_bytes_total")
+    source = {"CopySource": f"{bucket}/{key}", "CopySourceRange": f"bytes=0-{length - 1}"}
+    etag = s3.upload_part_copy(**upload, **source, PartNumber=1)["CopyPartResult"]["ETag"]
+    copy_bytes = cluster.sum_metric("target-0", "zonestore_drive_written_bytes_total") - earlier_bytes
+    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+    assert read_object(s3, bucket, upload["Key"]) == content[:length]
+    assert length <= copy_bytes < 1.15 * length
+
+
 def test_small_appends_count_across_restarts_and_while_their_object_is_kept(start_cluster):
     cluster = start_cluster(**SHAPE)
     s3, bucket, key = connect_client(cluster), "trips", "a/" + "k" * 1022
@@ -213,9 +234,10 @@ def test_bad_input_changes_nothing(shared_cluster, bucket):
     for size in ("0", "0GB", "-1", "1,5GB", "1.5", "ten", "10 Gi", "10%", "nan", "1e30", "2000PB"):
         refusal = get_refusal(shared_cluster, "quota", "set", bucket, "--prefix", "fleet/a", f"--max-bytes={size}")
         assert f'--max-bytes "{size}": expected' in refusal
-    for prefix in ("\ufeffb/", "b/\r", "b\r/", "b/\t", " b/", "b/ ", "b/\u00a0", "b\u200b/"):
+    for prefix in ("\ufeffb/", "b/\r", "b\r/", "b/\t", " b/", "b/ ", "b/\u00a0", "b\u200b/", "b\u00ad/", "\u202ab/"):
         refusal = get_refusal(shared_cluster, "quota", "set", bucket, "--prefix", prefix, "--max-bytes", "1")
         assert "invisible character" in refusal
+        assert refusal.isascii() or prefix == "b/\u00a0"
     for arguments, expected in (
         (("quota", "set", "absent", "--prefix", "a", "--max-bytes", "1"), "does not exist"),
         (("quota", "set", bucket, "--prefix", "a/*", "--max-bytes", "1"), "no wildcard"),
