@@ -132,8 +132,9 @@ Task<Result<int64_t>> WebhookRegistry::claim_webhooks(pb::BucketSettings& settin
 }
 
 Task<Result<pb::WebhookList>> WebhookRegistry::answer_list_request(pb::ListWebhooksRequest request) {
-  if (request.encrypts_secrets())
-    ZS_CO_TRY(co_await modify_list(/*state_token=*/{}, [](pb::WebhookList&) { return Result<void>(); }));
+  ZS_CO_ASSIGN(StoredList stored, co_await read_list());
+  if (!request.encrypts_secrets() || encode_list(stored.list) == stored.bytes) co_return std::move(stored.list);
+  ZS_CO_TRY(co_await modify_list(/*state_token=*/{}, [](pb::WebhookList&) { return Result<void>(); }));
   co_return co_await list_webhooks();
 }
 

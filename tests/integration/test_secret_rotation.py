@@ -86,6 +86,24 @@ def restart_cluster_with_secrets(cluster, **secrets):
     cluster.start()
 
 
+def count_stored_copies(cluster, text):
+    """Searches the drives of one target for `text` in base64, at any alignment."""
+    drives = [path.read_bytes() for path in (cluster.directory / "data" / "target-0").iterdir() if path.is_file()]
+    encodings = [base64.b64encode(text.encode()[start:])[:-4] for start in range(3)]
+    return sum(drive.count(encoding) for encoding in encodings for drive in drives)
+
+
+def test_key_list_does_not_rewrite_encrypted_webhooks(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE | {"drive_size": "64MiB"})
+    with run_receiver(Receiver()) as receiver:
+        receiver.register(cluster)
+        earlier_count, command_count = count_stored_copies(cluster, receiver.name), 10
+        for _ in range(command_count):
+            cluster.run_command("key", "list")
+        # A checkpoint may store another copy.
+        assert 0 < count_stored_copies(cluster, receiver.name) < earlier_count + command_count // 2
+
+
 def test_webhook_secret_is_encrypted_and_outlives_the_cluster_secret(start_cluster):
     cluster = start_cluster(**SMALL_SHAPE | {"drive_size": "64MiB"})
     old_secret = tomllib.loads((cluster.directory / "cluster.toml").read_text())["cluster_secret"]
@@ -93,14 +111,8 @@ def test_webhook_secret_is_encrypted_and_outlives_the_cluster_secret(start_clust
     with run_receiver(Receiver()) as receiver:
         receiver.register(cluster)
         put_rules(connect_client(cluster), "trips", make_rule(receiver.name))
-        drives = [path.read_bytes() for path in (cluster.directory / "data" / "target-0").iterdir() if path.is_file()]
-
-        def is_stored(text):  # In base64, at any alignment.
-            encodings = [base64.b64encode(text.encode()[start:])[:-4] for start in range(3)]
-            return any(encoding in drive for encoding in encodings for drive in drives)
-
-        assert is_stored(receiver.name)
-        assert not is_stored(receiver.secret)
+        assert count_stored_copies(cluster, receiver.name) > 0
+        assert count_stored_copies(cluster, receiver.secret) == 0
 
         restart_cluster_with_secrets(cluster, cluster_secret=NEW_SECRET)
         connect_client(cluster).put_object(Bucket="trips", Key="key", Body=b"")
