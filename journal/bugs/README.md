@@ -293,6 +293,10 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [An almost empty cluster answered 507 when its third failure domain returned](returning-domain-answers-507.md)
 - [A replaced node's address made healthy controllers resign](reused-address-causes-resignations.md)
 - [A gateway without etcd, after a pause, or with a stuck thread served revoked credentials](revocation-misses-a-gateway.md)
+- [A partitioned gateway, or one whose link dropped large packets, served a removed key](unanswered-round-counts-as-check.md)
+- [Nodes that are partitioned together serve a revoked key when the partition ends (open)](partitioned-nodes-miss-a-revocation.md)
+- [`key remove` did not wait for a gateway that was down, and warned about one that had the revocation](revocation-skips-down-gateway.md)
+- [`key list` rewrote the webhooks each time](key-list-rewrites-webhooks.md)
 - [With many revocations, a new one never applied](revocations-stop-applying.md)
 - [A revocation succeeded although etcd had lost it](revoke-succeeds-after-etcd-loss.md)
 - [A drain onto smaller zones filled the remaining old targets](rewrites-fill-old-targets.md)

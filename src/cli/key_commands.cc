@@ -11,6 +11,7 @@
 #include "cli/gateway_call.h"
 #include "cluster/admin_client.h"
 #include "cluster/cluster_record.h"
+#include "protocol/key_log_version_method.h"
 #include "protocol/webhook_methods.h"
 #include "runtime/task_scope.h"
 #include "s3/auth/key_loader.h"
@@ -23,7 +24,7 @@
 namespace zonestore {
 namespace {
 
-// The status has every range, so a command fetches it once.
+// The status has every range, so the steps of a command share it.
 struct KeyCommand {
   NodeEnvironment environment;
   pb::ClusterStatus status;
@@ -97,11 +98,49 @@ Task<Result<void>> record_change_on_drives(const KeyCommand& command) {
                                  "to the drives, which it keeps trying");
 }
 
-// Makes the gateways apply the revocation `id`, which etcd has, and records it on the drives.
-Task<Result<void>> complete_revocation(KeyCommand& command, std::string id) {
+// Succeeds if the gateway at `address` has applied the log of key changes that etcd has. Otherwise it returns only
+// after `expiry_time`.
+Task<Result<void>> confirm_revocations(NodeEnvironment environment, std::string address, TimePoint expiry_time) {
+  constexpr Duration kVersionTimeout = 500ms;
   pb::CheckKeysRequest request;
   request.set_loads_revocations(true);
-  co_await check_gateway_keys(command.environment, command.status, request, "has not confirmed the revocation");
+  const auto reply = co_await call_rpc(environment.transport, address, kCheckKeys, request, kKeyCheckTimeout);
+  if (reply) co_return {};
+  co_await environment.runtime.sleep_until(expiry_time);
+  // A gateway without etcd has asked its peers by now.
+  if (co_await check_cluster_feature(environment.coordinator, Feature::kPeerRevocations)) {
+    ZS_CO_ASSIGN(const pb::KeyLog log, co_await read_key_log(environment.coordinator));
+    const auto applied = co_await call_rpc(environment.transport, address, kReadKeyLogVersion, {}, kVersionTimeout);
+    if (applied && get_log_version(applied->message) >= get_log_version(log)) co_return {};
+  }
+  co_return std::unexpected(reply.error());
+}
+
+// Warns about each gateway that may lack a revocation that etcd has. One that is `down` may be paused or partitioned,
+// so this outlasts its last check, and it checks again before it serves.
+Task<> wait_for_gateways_to_load_revocations(KeyCommand& command) {
+  const TimePoint expiry_time = command.environment.runtime.get_time() + KeyCache::kMaxCheckAge;
+  // A gateway may have started since the last status.
+  AdminClient admin(command.environment);
+  if (Result<pb::ClusterStatus> status = co_await admin.get_status()) {
+    command.status = *std::move(status);
+  } else {
+    log_warning("a gateway that has just started has not confirmed the revocation: {}", status.error().message);
+  }
+  TaskScope scope;
+  for (const pb::ClusterStatus::Node& node : command.status.nodes()) {
+    if (node.role() != "gateway") continue;
+    scope.spawn([&]() -> Task<> {
+      const Result<void> result = co_await confirm_revocations(command.environment, node.address(), expiry_time);
+      if (!result) log_warning("gateway={} has not confirmed the revocation: {}", node.name(), result.error().message);
+    });
+  }
+  co_await scope.join_tasks();
+}
+
+// Makes the gateways apply the revocation `id`, which etcd has, and records it on the drives.
+Task<Result<void>> complete_revocation(KeyCommand& command, std::string id) {
+  co_await wait_for_gateways_to_load_revocations(command);
   ZS_CO_TRY(co_await record_change_on_drives(command));
   // A gateway also reports success for an etcd that was restored or rebuilt meanwhile.
   ZS_CO_ASSIGN(const bool is_stored, co_await command.registry.is_revoked(id));

@@ -7,6 +7,7 @@
 #include "cluster/coordinator_keys.h"
 #include "cluster/key_log.h"
 #include "controller/status_problem.h"
+#include "protocol/key_log_version_method.h"
 
 namespace zonestore {
 namespace {
@@ -26,6 +27,9 @@ KeyMonitor::KeyMonitor(NodeEnvironment environment) : environment_(environment) 
 void KeyMonitor::register_handlers(RpcDispatcher& dispatcher) {
   dispatcher.register_handler(kReadKeyLog, [this](const pb::ReadKeyLogRequest& request) {
     return Result<pb::KeyLog>(answer_key_log_request(log_, request));
+  });
+  dispatcher.register_handler(kReadKeyLogVersion, [this](const pb::ReadKeyLogRequest& request) {
+    return Result<pb::KeyLog>(strip_log_value(answer_key_log_request(log_, request)));
   });
 }
 

@@ -43,6 +43,11 @@ void KeyCacheWriter::apply_peer_log(const pb::KeyLog& log) {
     apply_log(log);
 }
 
+bool KeyCacheWriter::has_applied(KeyLogVersion version) const {
+  const std::scoped_lock lock(mutex_);
+  return version <= max_version_;
+}
+
 void KeyCacheWriter::apply_log(const pb::KeyLog& log) {
   if (get_log_position(log) == get_log_position(log_)) return;
   const KeyChanges changes = KeyChangeLog(log).list_changes_since(get_log_position(log_));

@@ -38,6 +38,8 @@ class KeyCacheWriter {
   void apply_etcd_log(const pb::KeyLog& log, std::optional<uint64_t> earlier_position);
   // Ignores `log` unless it is newer than the applied ones.
   void apply_peer_log(const pb::KeyLog& log);
+  // Returns whether a log with at least `version` has been applied.
+  bool has_applied(KeyLogVersion version) const;
   // `start_time` is that of a poll of etcd.
   void record_poll(TimePoint start_time, const Result<void>& result);
   // Returns the start of the last successful poll.

@@ -10,11 +10,11 @@ constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kLoadCheckInterval = 20ms;
 // The peers are asked once the last successful poll of etcd is this old.
 constexpr Duration kMaxPollAge = kKeyPollInterval + kMaxPromptEtcdLatency;
-// A round ends without the peers that take longer. Their replies still apply when they arrive.
+// A round that has an answer ends without the peers that take longer. Their logs still apply when they arrive.
 constexpr Duration kMaxPeerRoundDuration = 300ms;
-// After a pause the connections to etcd may be slow, and the peers may have been paused too. So only this many
-// consecutive rounds, during which etcd has not answered either, make an expired cache current again.
-constexpr int kRoundCountAfterExpiry = 4;
+// After a pause the connections to etcd may be slow, and the peers may have been paused too. So only successful rounds
+// over this duration, during which etcd has not answered either, make an expired cache current again.
+constexpr Duration kMinRoundSeriesDuration = 3 * kKeyPollInterval;
 // An election in etcd, or a failover of the first range, is not a problem.
 constexpr Duration kMaxUnreportedAge = 10s;
 
@@ -23,8 +23,6 @@ static_assert(kMaxPollAge < KeyCacheWriter::kTurnTimeout);
 static_assert(kMaxPollAge + kMaxPeerRoundDuration < KeyCache::kMaxCheckAge);
 static_assert(kKeyPollInterval + KeyCacheWriter::kTurnTimeout + kRetryInterval + kMaxPromptEtcdLatency <
               KeyCache::kMaxCheckAge);
-// A gateway that was paused while a command waited for it serves no request before its next check.
-static_assert(KeyCache::kMaxCheckAge <= kKeyCheckTimeout);
 
 }  // namespace
 
@@ -55,37 +53,69 @@ Task<> KeyLoader::poll_etcd() {
 
 // It also renews the turn while poll_etcd() waits for a reply.
 Task<> KeyLoader::poll_peers() {
-  KeyCache& cache = writer_.get_cache();
-  int round_count = 0;  // Consecutive.
-  TimePoint start_time = runtime_.get_time();
   while (true) {
-    const TimePoint previous_start_time = std::exchange(start_time, runtime_.get_time());
+    const TimePoint start_time = runtime_.get_time();
     const bool has_turn = renew_turn();
     const TimePoint due_time = writer_.get_poll_time() + kMaxPollAge;
-    if (!has_turn || !cache.is_loaded() || start_time < due_time) {
-      round_count = 0;
+    if (!has_turn || !writer_.get_cache().is_loaded() || start_time < due_time) {
       co_await runtime_.sleep_until(std::max(due_time, start_time + kRetryInterval));
       continue;
     }
-    for (std::string& address : peers_.list_addresses()) {
-      if (pending_peer_addresses_.insert(address).second) tasks_.spawn(read_peer_log(std::move(address)));
-    }
-    const TimePoint deadline = start_time + kMaxPeerRoundDuration;
-    while (!pending_peer_addresses_.empty() && runtime_.get_time() < deadline)
-      co_await peer_answered_.wait_until(runtime_, deadline);
-    round_count = start_time - previous_start_time > KeyCache::kMaxCheckAge ? 1 : round_count + 1;
-    if (cache.has_recent_check() || round_count >= kRoundCountAfterExpiry) cache.record_check(start_time);
+    tasks_.spawn(run_peer_round());
     co_await runtime_.sleep_until(start_time + kKeyPollInterval);
   }
 }
 
+// Rounds overlap, so that a call that was lost in a partition delays no later one.
+Task<> KeyLoader::run_peer_round() {
+  const TimePoint start_time = runtime_.get_time();
+  const TimePoint deadline = start_time + kMaxPeerRoundDuration;
+  const TimePoint expiry_time = start_time + KeyCache::kMaxCheckAge;
+  std::vector<std::string> addresses = peers_.list_addresses();
+  PeerRound round{.pending_count = addresses.size()};
+  TaskScope calls;
+  for (std::string& address : addresses) calls.spawn(read_peer_version(std::move(address), round));
+  while (round.pending_count > 0 && runtime_.get_time() < deadline)
+    co_await peer_answered_.wait_until(runtime_, deadline);
+  for (; runtime_.get_time() < expiry_time; co_await peer_answered_.wait_until(runtime_, expiry_time)) {
+    if (round.max_version ? writer_.has_applied(*round.max_version) : !peers_.requires_answer()) {
+      record_peer_check(start_time);
+      break;
+    }
+  }
+  co_await calls.join_tasks();
+}
+
+Task<> KeyLoader::read_peer_version(std::string address, PeerRound& round) {
+  const Result<pb::KeyLog> log = co_await peers_.read_version(address, make_log_request());
+  --round.pending_count;
+  if (log) {
+    round.max_version = std::max(round.max_version.value_or(KeyLogVersion()), get_log_version(*log));
+    if (log->revision() != 0 && pending_peer_addresses_.insert(address).second)
+      tasks_.spawn(read_peer_log(std::move(address)));
+  }
+  peer_answered_.notify_all();
+}
+
 Task<> KeyLoader::read_peer_log(std::string address) {
-  pb::ReadKeyLogRequest request;
-  request.set_known_position(get_log_position(writer_.get_log()).value_or(0));
-  const Result<pb::KeyLog> log = co_await peers_.read_log(address, request);
+  const Result<pb::KeyLog> log = co_await peers_.read_log(address, make_log_request());
   if (log && log->revision() != 0) writer_.apply_peer_log(*log);
   pending_peer_addresses_.erase(address);
   peer_answered_.notify_all();
+}
+
+pb::ReadKeyLogRequest KeyLoader::make_log_request() const {
+  pb::ReadKeyLogRequest request;
+  request.set_known_position(get_log_position(writer_.get_log()).value_or(0));
+  return request;
+}
+
+void KeyLoader::record_peer_check(TimePoint start_time) {
+  if (start_time >= last_round_time_ + KeyCache::kMaxCheckAge) first_round_time_ = start_time;
+  last_round_time_ = std::max(last_round_time_, start_time);
+  KeyCache& cache = writer_.get_cache();
+  if (cache.has_recent_check() || start_time >= first_round_time_ + kMinRoundSeriesDuration)
+    cache.record_check(start_time);
 }
 
 Task<Result<void>> KeyLoader::apply_change_log() {

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "cluster/coordinator_keys.h"
+#include "protocol/key_log_version_method.h"
+#include "simulation/tests/known_issue.h"
 #include "support/fake_s3_environment.h"
 
 namespace zonestore {
@@ -47,13 +49,24 @@ class KeyLoaderTest : public testing::Test, public FakeS3Environment {
   ~KeyLoaderTest() override { service.reset(); }
 
   void start_loader(std::optional<KeyLoader>& loader) {
-    const auto read_log = [this](std::string address, pb::ReadKeyLogRequest request) -> Task<Result<pb::KeyLog>> {
-      co_await runtime.sleep_for(address == "up" ? peer_latency_ : kReadKeyLogTimeout);
-      if (address != "up") co_return make_error(ErrorCode::kTimeout, "the peer is down");
-      co_return answer_key_log_request(frozen_peer_log_ ? frozen_peer_log_ : key_writer.get_log(), request);
+    const auto read_version = [this](std::string address, pb::ReadKeyLogRequest request) -> Task<Result<pb::KeyLog>> {
+      ZS_CO_ASSIGN(pb::KeyLog log, co_await call_peer(address == "up" && reaches_peer_, request));
+      co_return strip_log_value(std::move(log));
+    };
+    const auto read_log = [this](const std::string& address, const pb::ReadKeyLogRequest& request) {
+      return call_peer(address == "up" && reaches_peer_ && !drops_large_packets_, request);
     };
     loader.emplace(runtime, KeyRegistry(link_, "cluster secret of the tests", {root_key}), records, writer_,
-                   KeyLogPeers{[] { return std::vector<std::string>{"down", "up"}; }, read_log});
+                   KeyLogPeers{.list_addresses = [] { return std::vector<std::string>{"down", "up"}; },
+                               .requires_answer = [this] { return has_other_owner_; },
+                               .read_version = read_version,
+                               .read_log = read_log});
+  }
+
+  Task<Result<pb::KeyLog>> call_peer(bool is_reachable, pb::ReadKeyLogRequest request) {
+    co_await runtime.sleep_for(is_reachable ? peer_latency_ : kReadKeyLogTimeout);
+    if (!is_reachable) co_return make_error(ErrorCode::kTimeout, "the peer is down");
+    co_return answer_key_log_request(frozen_peer_log_ ? frozen_peer_log_ : key_writer.get_log(), request);
   }
 
   Credentials revoke_new_credentials() {
@@ -83,6 +96,9 @@ class KeyLoaderTest : public testing::Test, public FakeS3Environment {
 
   EtcdLink link_{runtime, coordinator};
   Duration peer_latency_ = 1ms;
+  bool reaches_peer_ = true;
+  bool drops_large_packets_ = false;
+  bool has_other_owner_ = true;
   std::optional<pb::KeyLog> frozen_peer_log_;
   KeyCache cache_{get_clock()};
   KeyCacheWriter writer_{cache_};
@@ -92,13 +108,62 @@ class KeyLoaderTest : public testing::Test, public FakeS3Environment {
 
 TEST_F(KeyLoaderTest, GatewayWithoutEtcdLearnsRevocationsFromAPeer) {
   link_.is_connected = false;
-  for (const Duration latency : {1ms, 2000ms}) {
+  for (const Duration latency : {1ms, 450ms}) {
     peer_latency_ = latency;
     const Credentials revoked = revoke_new_credentials();
-    expect_no_waits(1100ms + latency);
+    expect_no_waits(1100ms + (2 * latency));
     EXPECT_EQ(get_error_code(revoked), kRevoked);
     EXPECT_EQ(get_error_code(root_credentials), kAccepted);
   }
+}
+
+TEST_F(KeyLoaderTest, LogOfASlowPeerStillApplies) {
+  link_.is_connected = false;
+  peer_latency_ = 1900ms;
+  const Credentials revoked = revoke_new_credentials();
+  runtime.run_for(KeyCache::kMaxCheckAge);
+  EXPECT_EQ(get_error_code(revoked), kRevoked);
+}
+
+TEST_F(KeyLoaderTest, RoundWithoutAnAnswerIsNoCheck) {
+  link_.is_connected = reaches_peer_ = false;
+  const Credentials revoked = revoke_new_credentials();
+  runtime.run_for(KeyCache::kMaxCheckAge + 1ms);
+  EXPECT_EQ(get_error_code(revoked), kRetryable);
+  reaches_peer_ = true;
+  EXPECT_EQ(get_error_code(revoked), kRevoked);
+  EXPECT_EQ(get_error_code(root_credentials), kAccepted);
+}
+
+TEST_F(KeyLoaderTest, OwnerOfAllRangesServesWithoutEtcdAndControllers) {
+  link_.is_connected = reaches_peer_ = has_other_owner_ = false;
+  expect_no_waits(1min);
+}
+
+TEST_F(KeyLoaderTest, GatewayRefusesRequestsWhileAPeerHasANewerLogThatDoesNotArrive) {
+  link_.is_connected = false;
+  drops_large_packets_ = true;
+  expect_no_waits(5s);
+  const Credentials revoked = revoke_new_credentials();
+  runtime.run_for(kKeyPollInterval + KeyCache::kMaxCheckAge);
+  EXPECT_EQ(get_error_code(revoked), kRetryable);
+  EXPECT_TRUE(service->get_unready_reason());
+  drops_large_packets_ = false;
+  runtime.run_for(kReadKeyLogTimeout);
+  EXPECT_EQ(get_error_code(revoked), kRevoked);
+  EXPECT_EQ(get_error_code(root_credentials), kAccepted);
+}
+
+TEST_F(KeyLoaderTest, GatewayThatWasPartitionedWithAPeerChecksBeforeItServes) {
+  link_.is_connected = false;
+  frozen_peer_log_ = key_writer.get_log();
+  const Credentials revoked = revoke_new_credentials();
+  runtime.run_for(10s);
+  frozen_peer_log_.reset();
+  const bool is_accepted = get_error_code(revoked) == kAccepted;
+  EXPECT_KNOWN_ISSUE("partitioned-nodes-miss-a-revocation.md", EXPECT_FALSE(is_accepted), "is_accepted");
+  runtime.run_for(1s);
+  EXPECT_EQ(get_error_code(revoked), kRevoked);
 }
 
 TEST_F(KeyLoaderTest, RevocationSpreadsAfterEtcdHasLostItsMajority) {
