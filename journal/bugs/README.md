@@ -321,6 +321,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [One gateway's slow clock let a late PUT enter a recreated bucket](slow-clock-dates-recreated-bucket.md)
 - [An etcd leader with a slow disk stopped all failovers](slow-etcd-leader-stops-failover.md)
 - [A DELETE or copy with a slow head undid a later write](slow-head-undoes-later-write.md)
+- [Each slow or presigned part reads all parts of its upload](slow-parts-scan-their-upload.md)
 - [A steady, slow reader was disconnected behind a proxy](slow-reader-behind-proxy.md)
 - [A slow first append could not recreate a deleted trip](slow-recreation-is-refused.md)
 - [The check for overtaken requests starved slow clients](slow-requests-starve.md)

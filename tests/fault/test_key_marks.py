@@ -4,8 +4,10 @@ import contextlib
 import hashlib
 import random
 import re
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
 
 import pytest
 import requests
@@ -193,6 +195,14 @@ def test_late_part_does_not_replace_a_later_one(start_cluster):
         url = s3.generate_presigned_url("upload_part", upload | {"PartNumber": part_number})
         with expect_waits(cluster, wait_count):
             assert requests.put(url, b"presigned", timeout=60).status_code == 200
+
+    url = urlsplit(s3.generate_presigned_url("upload_part", upload | {"PartNumber": 1}))
+    request = f"PUT {url.path}?{url.query} HTTP/1.1\r\nHost: {url.netloc}\r\nContent-Length: 4\r\n\r\nlate"
+    with socket.create_connection((url.hostname, url.port), timeout=60) as connection:
+        connection.sendall(request.encode())
+        connection.shutdown(socket.SHUT_WR)
+        assert read_response(connection).status == 503
+    assert s3.list_parts(**upload)["Parts"][0]["Size"] == len(b"presigned")
 
 
 def test_fast_clock_hides_no_delay_on_a_connection_that_has_shown_it(start_cluster):
