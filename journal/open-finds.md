@@ -3,6 +3,11 @@
 Independent testers (models) showed each of these on real processes of 0.4.0, with a control. They were not run again on later code, and no test here shows them yet.
 Each gets its own file in [bugs/](bugs/README.md) with its fix. Each group has the rule that is to end it.
 
+## Failovers
+
+- After an outage of etcd, a failover replays whole zones, and is restarted twice.
+- A controller with a failed link moves etcd's leadership to the slow member.
+
 ## Quotas and events in a failover
 
 A failover's time and memory must depend on neither the number of objects nor a backlog.
@@ -45,8 +50,7 @@ Outputs must wait for a drive's active zones, instead of evicting each other.
 
 ## Smaller faults
 
-- A split or merge, or another bucket's `--close-after`, postpones the closing of idle trips. The closing restarts a trip's lifecycle age.
-- The example consumer never learns of a dropped deletion, and a POST can have 1,001 records.
+- `--close-after` restarts a trip's lifecycle age.
 - A quota refuses a legal hold that is set by its tag.
 - The manual's code for a follow URL makes every later download of that client follow. ffmpeg reports success when its live trip is cut off.
 - pyarrow cannot open the prefix of its scoped credentials as a dataset. A response to a request without `Origin` lacks `Vary: Origin`.

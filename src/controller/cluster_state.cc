@@ -121,7 +121,11 @@ void ClusterState::install_node(uint32_t node_id, pb::NodeRecord record, int64_t
   node.has_unsaved_watermarks = has_unsaved_watermarks;
   for (MemberId id{.node_id = node_id}; const std::string& address : record.addresses()) {
     if (!address.empty()) {
-      const Member member{.id = id, .role = record.role(), .boot_id = record.boot_id(), .address = address, .down_duration = down_duration};
+      const Member member{.id = id,
+                          .role = record.role(),
+                          .boot_id = record.boot_id(),
+                          .address = address,
+                          .down_duration = down_duration};
       member_index[{node_id, id.thread_index}] = &members.try_emplace(id, member).first->second;
     }
     ++id.thread_index;

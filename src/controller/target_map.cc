@@ -68,8 +68,7 @@ Duration get_restart_grace_period(const ClusterState& state, uint32_t node_id) {
 bool has_exceeded_grace_period(const ClusterState& state, const Member& member) {
   if (member.liveness == Liveness::kUp && !member.is_out_of_service()) return false;
   return state.nodes.at(member.id.node_id).record.has_exceeded_grace_period() ||
-         (member.is_out_of_service() &&
-          member.down_duration >= get_restart_grace_period(state, member.id.node_id));
+         (member.is_out_of_service() && member.down_duration >= get_restart_grace_period(state, member.id.node_id));
 }
 
 bool is_target_joining(const ClusterState& state, uint32_t target_id) {

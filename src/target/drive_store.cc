@@ -45,7 +45,8 @@ Task<Result<void>> DriveStore::format_drive(uint64_t cluster_id) {
   co_return {};
 }
 
-void DriveStore::mark_rolled_back(const std::map<ZoneId, pb::ZoneHeader>& replica_zones, const ClusterVersion& version) {
+void DriveStore::mark_rolled_back(const std::map<ZoneId, pb::ZoneHeader>& replica_zones,
+                                  const ClusterVersion& version) {
   mark_displaced(version);
   pb::Superblock& superblock = superblock_log_.get_next_superblock();
   superblock.clear_boot_ids_after_loss();
