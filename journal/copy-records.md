@@ -37,14 +37,15 @@ Interleaved and abandoned uploads err toward keeping. A source without appends c
 ## Details that were first overlooked
 
 - The record changes the attributes, which the conditions of a self-copy, an expiration and an idle close compare. Their fingerprint now omits it.
-- The request names the version and size that were read. As a condition, that would fail whenever an append came between the read and the record. The request of 0.4.0 is still used until finalization, so a copy can get 503 then.
-- An overwrite between the copy and the DELETE leaves a flag, which keeps the successor if it has appends.
+- The request names the version and size that were read. As a condition, that would fail whenever an append came between the read and the record. Until finalization, the owner [reads the request of 0.4.0 in that way](bugs/moves-before-finalization.md).
+- The record first preceded the copy's write, so [a refused copy left it](bugs/refused-copy-keeps-source.md). It now follows the commit, and precedes the response.
+- An overwrite between the copy and the DELETE leaves a flag, which keeps the successor if it has appends. So a [closed source needs a record too](bugs/move-of-closed-trip-deletes-successor.md).
 - A self-copy carries the record over and keeps nothing itself. Otherwise each append of s3fs to an object of over 5 MiB would keep a whole version.
 - s3fs's append mode downloads a smaller object and overwrites it. An unconditional overwrite of a recent trip through aiobotocore is therefore kept for the day too.
 
 ## Cost
 
-A copy waits for one more log record, once for each source that is not closed, and for each part that extends the copied range of a trip. It fails while the source's range accepts no writes.
+A copy waits for one more log record, once for each source, and for each part that extends the copied range of a trip. It gets 500 while the source's range accepts no writes.
 On a busy machine with memory drives, in three alternating runs, the median CopyObject of 64 KiB took 0.72 to 0.84 ms before and 0.92 to 1.01 ms after.
 boto3's multipart copy of a trip of 128 MiB took 185 to 229 ms before and 211 to 282 ms after.
 
@@ -53,5 +54,7 @@ On a full cluster, the unconditional DELETE of such a trip frees nothing until i
 ## What remains
 
 - [A move by download](bugs/download-move-loses-appends.md).
-- Until an upgrade from 0.4.0 is finalized, a node of 0.4.0 protects only what it did before, and an append before a multipart copy's first part is not noticed.
+- [Gaps until an upgrade from 0.4.0 is finalized](bugs/moves-before-finalization.md#what-remains).
+- [A DELETE that does not wait for the copy's response](bugs/refused-copy-keeps-source.md#what-remains).
+- [Aborted uploads, and ranges that an upload skips](bugs/upload-does-not-name-its-source.md).
 - A DELETE ends the record. If two moves overlap and the key is created again between their DELETEs, the new trip is kept only while there is room.

@@ -160,9 +160,11 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A mistyped target name counts as a missing target in a rebuild](mistyped-name-blocks-rebuild.md)
 - [Moving an open trip lost appends](move-loses-appends.md)
 - [`aws s3 mv` lost a closing append](move-loses-closing-append.md)
+- [A move of a closed trip destroyed the trip that had replaced it](move-of-closed-trip-deletes-successor.md)
 - [`s5cmd mv` and `rclone moveto` lost the appends of a trip that was not kept](move-of-large-trip-loses-appends.md)
 - [`aws s3 mv` lost the appends that followed its listing or HEAD](move-trusts-earlier-size.md)
 - [A download of a live object was aborted if its chunks moved during a long wait](moved-chunks-abort-a-delayed-download.md)
+- [Before finalization, copies got 503 and multipart moves lost appends (partly open)](moves-before-finalization.md)
 - [`aws s3 sync` missed a change during its previous upload](multipart-date-hides-a-change.md)
 - [A stale drive that writes needed was never erased](needed-stale-drive-never-erased.md)
 - [A partitioned target causes a needless failover, which makes open trips unreadable (open)](needless-failover-stops-reads.md)
@@ -187,6 +189,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [After one start on old copies, the original drives were stale for ever](original-drives-stay-stale.md)
 - [A late request passed as the retry of another, or as the successor of a late one](other-request-passes-as-retry.md)
 - [A restart of targets evicted kept trips that were within their budget](outage-evicts-kept-trips.md)
+- [While a target was down, kept trips had no limit](outage-lifts-kept-trip-limit.md)
 - [After many deletions, every new key counted as recently changed](overflowing-marks-delay-new-keys.md)
 - [A change of a bucket took effect although its 503 named overload](overload-refusal-has-effect.md)
 - [After many deletions, every new key counted as recently changed](overflowing-marks-delay-new-keys.md)
@@ -248,6 +251,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A first append that got 400 delayed the key's next trip](refused-append-blocks-next-trip.md)
 - [A refused append changed the object's date](refused-append-changes-date.md)
 - [A bucket change that got 503 stopped reads with two failure domains](refused-bucket-change-stops-reads.md)
+- [A refused copy made its source's DELETE free nothing for a day](refused-copy-keeps-source.md)
 - [A DeleteBucket that got 409 stopped the bucket's expiration](refused-delete-bucket-stops-expiration.md)
 - [A refused DeleteBucket stopped requests in a later outage](refused-deletion-leaves-ranges-closed.md)
 - [A refused rebuild listed a spare target, and every later rebuild was refused](refused-rebuild-lists-spare-target.md)
@@ -377,6 +381,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The manual admitted etcd versions that lose writes](unsuitable-etcd-versions.md)
 - [During an upgrade, a self-copy in parts got a false 412](upgrade-fails-self-copy-silently.md)
 - [A rolling upgrade refused changes of buckets](upgrade-refuses-bucket-changes.md)
+- [An aborted multipart copy keeps its source, and a skipped range does not (open)](upload-does-not-name-its-source.md)
 - [The example uploader misjudged whether the trip equals the recording](uploader-misjudges-trip.md)
 - [Open or aborted multipart uploads blocked every DELETE on a full cluster](uploads-block-deletes.md)
 - [The drives held the webhooks' secrets unencrypted](webhook-secret-is-unencrypted.md)

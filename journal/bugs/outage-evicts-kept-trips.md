@@ -6,10 +6,8 @@
 
 **Cause.** The budget was 1% of the targets that were up at that moment.
 
-**Fix.** The controller marks the capacity as provisional while a target is down or unknown, a drive is waiting, or a lost target's data is not yet repaired. It then orders no eviction, and each gateway retains its last exact budget.
+**Fix.** The controller marks the capacity as provisional while a target is down or unknown, a drive is waiting, or a lost target's data is not yet repaired. Each gateway then retains its last exact budget, and the controller [adds the absent drives](outage-lifts-kept-trip-limit.md) to its own.
 
-**Rejected.** Counting the last reported capacity of down targets: a new controller has no such report. Using `is_provisional`: any range that moves sets it, which in a large cluster is most of the time.
-
-**Cost.** Meanwhile only each range's own limit, and the evictions for writes, bound the kept trips.
+**Rejected.** Counting the last reported capacity of down targets, in the wrong belief that a new controller has no such report. Using `is_provisional`: any range that moves sets it, which in a large cluster is most of the time.
 
 **Test.** `KeptTripEvictionTest.OutageOfTargetsEvictsNothing`.

@@ -33,6 +33,23 @@ void add_target(ClusterSummary& summary, const NodeEntry& node) {
       std::max<uint64_t>(summary.free_zone_count - previous_free_zone_count, floor) - floor;
 }
 
+// Of the drives that may return, by their watermarks, which survive a change of the controller.
+uint64_t sum_absent_capacity_bytes(const ClusterState& state) {
+  uint64_t capacity_bytes = 0;
+  for (const auto& [node_id, node] : state.nodes) {
+    if (!node.is_target()) continue;
+    const bool is_up = get_target_state(state, node_id) == pb::TARGET_STATE_UP;
+    if (is_up && std::ranges::count(node.drives, pb::DRIVE_STATE_WAITING, &pb::DriveReport::state) == 0) continue;
+    for (const auto& [drive_id, watermark] : node.drive_watermarks) {
+      const auto report = std::ranges::find(node.drives, drive_id, &pb::DriveReport::drive_id);
+      const bool is_present = is_up && report != node.drives.end() && report->state() != pb::DRIVE_STATE_WAITING;
+      if (!is_present && !node.is_drive_removed(drive_id))
+        capacity_bytes += watermark.total_zone_count() * watermark.zone_capacity_bytes();
+    }
+  }
+  return capacity_bytes;
+}
+
 // Each domain contributes both of its middle readings, so one of its two targets does not decide for it. A tie takes
 // the earlier time, because one that is too late expires existing objects.
 int64_t compute_reference_time_ms(const std::map<std::string_view, std::vector<int64_t>>& domain_times_ms) {
@@ -187,10 +204,18 @@ pb::ClusterSpace make_cluster_space(const ClusterState& state, const ClusterSumm
   space.set_is_capacity_provisional(summary.capacity_bytes == 0 || summary.has_unknown_target ||
                                     summary.has_down_target || summary.has_waiting_drive ||
                                     (summary.has_lost_target && (summary.missing_bytes > 0 || !summary.is_complete)));
-  if (!space.is_capacity_provisional() && summary.kept_trip_bytes > compute_kept_trip_budget(space)) {
+  // A new controller may not yet know every target.
+  if (summary.has_unknown_target || summary.capacity_bytes == 0) return space;
+  uint64_t budget_bytes = compute_kept_trip_budget(space);
+  if (space.is_capacity_provisional() && summary.kept_trip_bytes > budget_bytes) {
+    pb::ClusterSpace restored_space;  // Its unplaceable bytes are unknown, so its budget is an upper bound.
+    restored_space.set_capacity_bytes(summary.capacity_bytes + sum_absent_capacity_bytes(state));
+    budget_bytes = compute_kept_trip_budget(restored_space);
+  }
+  if (summary.kept_trip_bytes > budget_bytes) {
     std::vector<KeptCohort> cohorts;
     for (const auto& [range_id, range] : state.ranges) append_kept_cohorts(range.report.kept_cohorts(), cohorts);
-    space.set_eviction_time_ms(compute_eviction_time_ms(std::move(cohorts), compute_kept_trip_budget(space)));
+    space.set_eviction_time_ms(compute_eviction_time_ms(std::move(cohorts), budget_bytes));
   }
   return space;
 }

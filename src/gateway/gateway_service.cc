@@ -107,7 +107,7 @@ Task<Result<void>> GatewayService::record_moved_size(ObjectName name, pb::Copied
     *request.mutable_copied_extent() = std::move(extent);
   } else {
     request.mutable_attribute_conditions()->set_if_version(extent.version());
-    request.mutable_attribute_conditions()->set_if_size(extent.source_size());
+    request.mutable_attribute_conditions()->set_if_size(extent.end_offset());
   }
   return send_mutation(std::move(name), std::move(request));
 }

@@ -14,15 +14,20 @@ constexpr Duration kDeletionDecayTime = 10s;
 constexpr uint64_t kMinChurnBudgetCount = 5;
 constexpr double kMinChurnFill = 0.8;
 
+// A larger trip would evict all others, and then itself. The controller orders that even while `budget_bytes` is unset.
+uint64_t get_max_trip_size(std::optional<uint64_t> budget_bytes, const pb::ClusterSpace& cluster) {
+  if (!budget_bytes && cluster.capacity_bytes() == 0) return UINT64_MAX;
+  return budget_bytes.value_or(compute_kept_trip_budget(cluster)) / kReplicaCount;
+}
+
 }  // namespace
 
-// A larger trip would evict all others, and then itself.
 bool KeptTripBudget::can_keep_trip(uint64_t size) {
-  return size <= get_budget_bytes() / kReplicaCount && !do_writes_need_space();
+  return size <= get_max_trip_size(budget_bytes_, space_.get_cluster_space()) && !do_writes_need_space();
 }
 
 void KeptTripBudget::count_deleted_trip(uint64_t size) {
-  if (size > get_budget_bytes() / kReplicaCount) return;
+  if (size > get_max_trip_size(budget_bytes_, space_.get_cluster_space())) return;
   deleted_bytes_ = get_deleted_bytes() + (kReplicaCount * size);
   deletion_time_ = runtime_.get_time();
 }

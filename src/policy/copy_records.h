@@ -7,7 +7,7 @@
 #include "protocol/object_fields.h"
 #include "protocol/range.pb.h"
 
-// A move is a copy and a DELETE, and an append can arrive between the two. So a copy first records in its source's
+// A move is a copy and a DELETE, and an append can arrive between the two. So a copy records in its source's
 // attributes how much it contains, and a trip that has more is kept when it is deleted. See journal/copy-records.md.
 namespace zonestore {
 

@@ -531,10 +531,16 @@ class MutationPlanner {
     if (request.has_copied_extent() && !is_feature_enabled(cluster_version_, Feature::kCopyRecords))
       return make_error(ErrorCode::kNotOwner, "the range has not yet learned of the upgrade's finalization");
     if (!current_) return make_error(ErrorCode::kNoSuchKey, "the key does not exist");
-    ZS_TRY(check_conditions(request.attribute_conditions(), state_));
+    pb::CopiedExtent extent = request.copied_extent();
+    if (!request.has_copied_extent()) {
+      // Before Feature::kCopyRecords, `if_size` names the copy's end, and later appends must not fail its record.
+      pb::WriteConditions conditions = request.attribute_conditions();
+      extent = make_whole_extent(*current_);
+      if (conditions.has_if_size()) extent.set_end_offset(conditions.if_size());
+      conditions.clear_if_size();
+      ZS_TRY(check_conditions(conditions, state_));
+    }
     CopyRecord copies(state_.attributes);
-    const pb::CopiedExtent extent =
-        request.has_copied_extent() ? request.copied_extent() : make_whole_extent(*current_);
     if (copies.add_extent(extent, current_->version))
       get_last_message().set_set_attributes(remove_copy_record(state_.attributes) + copies.serialize_fields());
     return {};

@@ -3,6 +3,8 @@
 import datetime
 import os
 import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import s3fs
@@ -11,15 +13,20 @@ from support.cluster import run_cluster
 from support.full_cluster import FILLER_BODY, SHAPE, fill_cluster_completely
 from support.known_issues import expect_failure
 from support.operations import connect_client
-from support.previous_release import RELEASE_PARAMETERS, run_previous_cluster
+from support.previous_release import PREVIOUS_RELEASE, RELEASE_PARAMETERS, run_previous_cluster
 from support.process import wait_until
 from support.raw_http import RawClient
 from support.s3 import KIB, MIB, append_object, expect_error, list_keys, read_object
 
 BODY = os.urandom(700 * KIB)
+MOVE_HEADERS = {"User-Agent": "aws-cli/2 md/command#s3.mv"}
 
 
 class LostAppendError(Exception):
+    pass
+
+
+class KeptSourceError(Exception):
     pass
 
 
@@ -35,6 +42,23 @@ def s3(cluster):
     return connect_client(cluster)
 
 
+@pytest.fixture(scope="module")
+def unfinalized_cluster(tmp_path_factory):
+    """The nodes run the current binary, at the previous release's cluster version."""
+    if not PREVIOUS_RELEASE.binary.exists():
+        pytest.skip(f"{PREVIOUS_RELEASE.binary} does not exist")
+    with run_previous_cluster(PREVIOUS_RELEASE, tmp_path_factory.mktemp("unfinalized"), **SHAPE) as started:
+        started.stop()
+        started.start()
+        yield started
+
+
+def connect_with_bucket(cluster, bucket):
+    s3 = connect_client(cluster)
+    s3.create_bucket(Bucket=bucket)
+    return s3
+
+
 def close_trip(cluster, bucket, offset, body):
     headers = {"x-amz-write-offset-bytes": str(offset), "x-zonestore-final": "true"}
     client = RawClient(cluster.endpoints[0], cluster.credentials)
@@ -45,12 +69,18 @@ def copy_object(s3, bucket, key="trip"):
     s3.copy_object(Bucket=bucket, Key=f"copy-of-{key}", CopySource=f"{bucket}/{key}")
 
 
-def copy_part(s3, bucket, size=None, key="copy-of-trip"):
+def create_upload(s3, bucket, key="copy-of-trip"):
     upload = {"Bucket": bucket, "Key": key}
-    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
-    source = {"CopySource": f"{bucket}/trip"} | ({"CopySourceRange": f"bytes=0-{size - 1}"} if size else {})
-    etag = s3.upload_part_copy(**upload, **source, PartNumber=1)["CopyPartResult"]["ETag"]
-    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+    return upload | {"UploadId": s3.create_multipart_upload(**upload)["UploadId"]}
+
+
+def copy_part(s3, bucket, size=None, key="copy-of-trip", start_offset=0, part_number=1):
+    upload = create_upload(s3, bucket, key)
+    source = {"CopySource": f"{bucket}/trip", "PartNumber": part_number}
+    if size:
+        source["CopySourceRange"] = f"bytes={start_offset}-{start_offset + size - 1}"
+    etag = s3.upload_part_copy(**upload, **source)["CopyPartResult"]["ETag"]
+    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": part_number, "ETag": etag}]})
 
 
 def copy_onto_itself(s3, bucket):
@@ -127,6 +157,103 @@ def test_append_is_protected_before_the_upgrade_is_finalized(tmp_path, release):
             assert delete_and_restore(cluster, s3, "trips") == BODY + b"b"
 
 
+def test_growing_trip_can_be_copied_before_finalization(unfinalized_cluster):
+    s3 = connect_with_bucket(unfinalized_cluster, "growing")
+    client = RawClient(unfinalized_cluster.endpoints[0], unfinalized_cluster.credentials)
+
+    def append_until_stopped(key, stop_event):
+        size = 1
+        while not stop_event.is_set():
+            append_object(s3, "growing", key, size, b"a")
+            size += 1
+
+    for index in range(8):
+        key, stop_event = f"trip-{index}", threading.Event()
+        append_object(s3, "growing", key, 0, b"a")
+        with ThreadPoolExecutor(1) as pool:
+            writer = pool.submit(append_until_stopped, key, stop_event)
+            try:
+                wait_until(lambda key=key: len(read_object(s3, "growing", key)) > 1, "the writer appends")
+                response = client.send_request("PUT", "/growing/copy", {"x-amz-copy-source": f"/growing/{key}"})
+            finally:
+                stop_event.set()
+            writer.result()
+        assert response.status == 200
+        lacks_appends = read_object(s3, "growing", "copy") != read_object(s3, "growing", key)
+        kept_bytes = unfinalized_cluster.run_json_command("usage", "growing")["kept_bytes"]
+        s3.delete_object(Bucket="growing", Key=key)
+        assert (unfinalized_cluster.run_json_command("usage", "growing")["kept_bytes"] > kept_bytes) == lacks_appends
+
+
+def test_append_before_the_first_part_is_kept_before_finalization(unfinalized_cluster):
+    s3 = connect_with_bucket(unfinalized_cluster, "multipart")
+    append_object(s3, "multipart", "trip", 0, BODY)
+    close_trip(unfinalized_cluster, "multipart", len(BODY), b"b")
+    copy_part(s3, "multipart", len(BODY))
+    assert delete_and_restore(unfinalized_cluster, s3, "multipart") == BODY + b"b"
+
+
+def move_replaced_trip(cluster, s3, bucket):
+    close_trip(cluster, bucket, 0, b"a")
+    copy_object(s3, bucket)
+    s3.put_object(Bucket=bucket, Key="trip", Body=b"b")
+    append_object(s3, bucket, "trip", 1, BODY)
+    s3.delete_object(Bucket=bucket, Key="trip")
+    if 1 + len(BODY) not in [row["size"] for row in list_deleted(cluster, bucket)]:
+        raise LostAppendError
+    cluster.run_command("deleted", "restore", bucket, "trip")
+    assert read_object(s3, bucket, "trip") == b"b" + BODY
+
+
+def test_successor_of_a_closed_trip_is_kept(cluster, s3, bucket):
+    move_replaced_trip(cluster, s3, bucket)
+
+
+@expect_failure(LostAppendError, "moves-before-finalization")
+def test_successor_is_kept_before_finalization(unfinalized_cluster):
+    move_replaced_trip(unfinalized_cluster, connect_with_bucket(unfinalized_cluster, "replaced"), "replaced")
+
+
+@pytest.mark.parametrize("refusal", ["condition", "bucket", "quota", "part"])
+def test_refused_copy_keeps_nothing(cluster, s3, bucket, refusal):
+    client = RawClient(cluster.endpoints[0], cluster.credentials)
+    append_object(s3, bucket, "trip", 0, BODY)
+    s3.put_object(Bucket=bucket, Key="existing", Body=b"a")
+    upload_id = create_upload(s3, bucket, "limited")["UploadId"]
+    cluster.run_command("quota", "set", bucket, "--prefix", "limited", "--max-bytes", "1KiB")
+    path, expected_status = {
+        "condition": (f"/{bucket}/existing", 412),
+        "bucket": ("/missing-bucket/copy", 404),
+        "quota": (f"/{bucket}/limited", 403),
+        "part": (f"/{bucket}/limited?partNumber=1&uploadId={upload_id}", 403),
+    }[refusal]
+    headers = {"x-amz-copy-source": f"/{bucket}/trip"} | ({"If-None-Match": "*"} if refusal == "condition" else {})
+    assert client.send_request("PUT", path, headers).status == expected_status
+    append_object(s3, bucket, "trip", len(BODY), b"b")
+    s3.delete_object(Bucket=bucket, Key="trip")
+    assert list_deleted(cluster, bucket) == []
+
+
+@expect_failure(KeptSourceError, "upload-does-not-name-its-source")
+def test_aborted_multipart_copy_keeps_nothing(cluster, s3, bucket):
+    close_trip(cluster, bucket, 0, BODY)
+    upload = create_upload(s3, bucket)
+    s3.upload_part_copy(**upload, CopySource=f"{bucket}/trip", CopySourceRange="bytes=0-9", PartNumber=1)
+    s3.abort_multipart_upload(**upload)
+    s3.delete_object(Bucket=bucket, Key="trip")
+    if list_deleted(cluster, bucket):
+        raise KeptSourceError
+
+
+@pytest.mark.parametrize(
+    "part_number", [1, pytest.param(2, marks=expect_failure(LostAppendError, "upload-does-not-name-its-source"))]
+)
+def test_trip_is_kept_if_its_copy_omits_its_start(cluster, s3, bucket, part_number):
+    close_trip(cluster, bucket, 0, BODY)
+    copy_part(s3, bucket, len(BODY) - 10, start_offset=10, part_number=part_number)
+    assert delete_and_restore(cluster, s3, bucket) == BODY
+
+
 def test_partial_copy_of_an_upload_and_conditional_deletion_keep_nothing(cluster, s3, bucket):
     s3.put_object(Bucket=bucket, Key="trip", Body=BODY)
     copy_part(s3, bucket, 10)
@@ -155,8 +282,7 @@ def test_record_outlasts_a_change_of_the_source(cluster, s3, bucket, change):
 
 def test_copy_does_not_fail_a_self_copy_in_progress(s3, bucket):
     append_object(s3, bucket, "trip", 0, b"a")
-    upload = {"Bucket": bucket, "Key": "trip"}
-    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    upload = create_upload(s3, bucket, "trip")
     etag = s3.upload_part_copy(**upload, CopySource=f"{bucket}/trip", PartNumber=1)["CopyPartResult"]["ETag"]
     copy_object(s3, bucket)
     s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
@@ -211,7 +337,10 @@ def test_appends_survive_failovers_and_a_full_cluster(start_cluster):
     for key, body in bodies.items():
         append_object(s3, "trips", key, len(body), b"b")
     s3.delete_object(Bucket="trips", Key="before")
+    close_trip(cluster, "trips", 0, b"a")
     fill_cluster_completely(cluster, "trips")
+    # A closed trip can be moved out although its record does not fit.
+    assert client.send_request("GET", "/trips/trip", MOVE_HEADERS).body == b"a"
     assert client.send_request("DELETE", "/trips/large").status == 204
     # Its kept entry would take a part of the reserve, so it needs space like a write.
     small_status = client.send_request("DELETE", "/trips/small").status

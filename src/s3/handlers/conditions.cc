@@ -1,7 +1,5 @@
 #include "s3/handlers/conditions.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <charconv>
 
@@ -115,31 +113,30 @@ bool matches_if_range(std::string_view validator, const ObjectName& name, const 
 }
 
 Task<Result<void>> record_copy(S3Request& request, ObjectName source, const pb::ObjectInfo& object,
-                               uint64_t multipart_id, uint64_t end_offset) {
-  pb::CopiedExtent extent = make_whole_extent(object);
-  // The client has chosen the parts' ranges by a size that it read earlier, which only an append can have outdated.
-  if (multipart_id != 0 && has_appends(object, object.attributes()) &&
-      is_feature_enabled(request.objects.get_cluster_version(), Feature::kCopyRecords)) {
-    const std::string destination = request.name.bucket + '/' + request.name.key;
-    extent.set_upload_hash(XXH3_64bits_withSeed(destination.data(), destination.size(), multipart_id) | 1);
-    extent.set_end_offset(end_offset);
-  } else if (object.is_final()) {
+                               pb::CopiedExtent extent) {
+  // The complete copy of a closed object matters only to its successor, which inherits no record without the feature.
+  if (object.is_final() && extent.end_offset() == object.size() &&
+      !is_feature_enabled(request.objects.get_cluster_version(), Feature::kCopyRecords))
     co_return {};
-  }
   if (!CopyRecord(object.attributes()).add_extent(extent, object.version())) co_return {};
-  source.caller = &request;
-  const Result<void> result = co_await request.objects.record_moved_size(std::move(source), std::move(extent),
-                                                                         fits_in_reserve(object, multipart_id != 0));
+  const bool may_use_reserve = fits_in_reserve(object, extent.upload_hash() != 0);
+  const Result<void> result =
+      co_await request.objects.record_moved_size(std::move(source), std::move(extent), may_use_reserve);
   if (has_error(result, ErrorCode::kNoSuchKey)) co_return {};  // The deletion has preceded the copy's response.
-  if (has_error(result, ErrorCode::kPreconditionFailed))
-    co_return make_error(ErrorCode::kObjectChanged, "the source changed while the copy began to read it");
-  co_return result;
+  if (!has_error(result, ErrorCode::kPreconditionFailed)) co_return result;
+  // The upgrade is not finalized, and the source was replaced or its owner runs 0.4.0. Only `aws s3 mv` is protected.
+  if (!is_part_of_move(request)) co_return {};
+  co_return make_error(ErrorCode::kObjectChanged, "the source changed while the move read it");
 }
 
 Task<Result<void>> prepare_move(S3Request& request, ObjectName source, const pb::ObjectInfo& object) {
   ZS_CO_TRY(check_movable(object, object.attributes()));
   if (!request.authorize_access(kActionDelete, source.bucket, source.key)) co_return {};
-  co_return co_await record_copy(request, std::move(source), object);
+  source.caller = &request;
+  const Result<void> result = co_await record_copy(request, std::move(source), object, make_whole_extent(object));
+  // Moving closed objects must free a full cluster, which also refuses the appends of a successor.
+  if (object.is_final() && has_error(result, ErrorCode::kNoSpace)) co_return {};
+  co_return result;
 }
 
 void add_write_conditions(const S3Request& request, pb::WriteConditions& conditions) {

@@ -29,11 +29,10 @@ Result<bool> evaluate_read_conditions(const ReadConditions& conditions, const Ob
 bool matches_if_range(std::string_view validator, const ObjectName& name, const pb::ObjectInfo& object,
                       const ClusterVersion& cluster_version);
 
-// Precedes a copy of `object`, which was read from `source`. If the copy lacks appends, a deletion of `source` then
-// keeps it or fails. A copy that is a part names its `multipart_id` and the `end_offset` of its range.
-// Errors: kObjectChanged; kNoSpace.
+// Precedes the response of a copy of `object`, which was read from `source`. If the copy lacks appends, a deletion of
+// `source` then keeps it or fails. Errors: kObjectChanged; kNoSpace.
 Task<Result<void>> record_copy(S3Request& request, ObjectName source, const pb::ObjectInfo& object,
-                               uint64_t multipart_id = 0, uint64_t end_offset = 0);
+                               pb::CopiedExtent extent);
 // For a download by `aws s3 mv`. Errors: those of check_movable() and record_copy().
 Task<Result<void>> prepare_move(S3Request& request, ObjectName source, const pb::ObjectInfo& object);
 

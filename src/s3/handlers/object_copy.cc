@@ -1,3 +1,7 @@
+#include <xxhash.h>
+
+#include "policy/copy_records.h"
+#include "protocol/object_attributes.h"
 #include "protocol/range_methods.h"
 #include "range/write_rules.h"
 #include "runtime/task_scope.h"
@@ -164,15 +168,40 @@ Result<std::optional<ByteRange>> parse_copy_range(const S3Request& request) {
   return make_error(S3Error::kInvalidArgument, "x-amz-copy-source-range={} is not bytes=FIRST-LAST", *header);
 }
 
+pb::CopiedExtent make_copied_extent(S3Request& request, const WriteRequest& write, const ObjectReader& source) {
+  const pb::ObjectInfo& object = source.get_object();
+  pb::CopiedExtent extent = make_whole_extent(object);
+  // The client has chosen the parts' ranges by a size that it read earlier, which only an append can have outdated.
+  if (write.multipart_id == 0 || !has_appends(object, object.attributes())) return extent;
+  const ClusterVersion& cluster_version = request.objects.get_cluster_version();
+  if (!is_feature_enabled(cluster_version, Feature::kKeptObjects)) return extent;  // The DELETE would be refused.
+  if (write.part_number == 1 && source.get_start_offset() > 0) {
+    extent.set_end_offset(0);  // The copy omits the trip's start.
+  } else if (is_feature_enabled(cluster_version, Feature::kCopyRecords)) {
+    const std::string destination = request.name.bucket + '/' + request.name.key;
+    extent.set_upload_hash(XXH3_64bits_withSeed(destination.data(), destination.size(), write.multipart_id) | 1);
+    extent.set_end_offset(source.get_end_offset());
+  } else if (!write.is_moved) {
+    // The record cannot name the upload, so any part may be its last. check_moved_parts() protects `aws s3 mv`.
+    extent.set_end_offset(source.get_end_offset());
+  }
+  return extent;
+}
+
 // `xml` is the response's document, to which the caller then adds the result.
 Task<Result<WriteResponse>> write_copy(S3Request& request, const ObjectName& source_name, WriteRequest& write,
                                        CopyBody& body, XmlWriter& xml) {
-  if (const ObjectReader& source = *body.get_stored_source(); !write.is_self_copy)
-    ZS_CO_TRY(
-        co_await record_copy(request, source_name, source.get_object(), write.multipart_id, source.get_end_offset()));
   TaskScope scope;
   scope.spawn(send_keep_alives(request, xml));
-  co_return co_await request.objects.write_object(request.name, write, body);
+  Result<WriteResponse> response = co_await request.objects.write_object(request.name, write, body);
+  // A refusal leaves no record. That of a copy which may exist is not fenced, so `source_name` has no caller.
+  if (write.is_self_copy || (!response && !response.error().is_outcome_unknown())) co_return response;
+  const ObjectReader& source = *body.get_stored_source();
+  const Result<void> recorded =
+      co_await record_copy(request, source_name, source.get_object(), make_copied_extent(request, write, source));
+  if (recorded || !response) co_return response;
+  co_return make_error(ErrorCode::kUnknownOutcome, "the copy was written, but not recorded in its source: {}",
+                       recorded.error().message);
 }
 
 ReadyOrTask<Result<void>> send_copy_result(S3Request& request, XmlWriter& xml) {

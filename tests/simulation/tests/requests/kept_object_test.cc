@@ -199,6 +199,22 @@ TEST_F(KeptTripEvictionTest, OutageOfTargetsEvictsNothing) {
   EXPECT_THAT(list_kept_keys(), ElementsAreArray({trip.key}));
 }
 
+TEST_F(KeptTripEvictionTest, RestartedGatewayEvictsWhileATargetIsDown) {
+  const uint64_t size = compute_trip_size(0.45);
+  const uint64_t oversized_size = compute_trip_size(1.2);
+  simulator.run_for(5s);
+  cluster.get_nodes(Role::kTarget).back()->process.crash_process();
+  simulator.run_for(3s);
+  Process& gateway = cluster.get_nodes(Role::kGateway).front()->process;
+  gateway.crash_process();
+  gateway.start_process();
+  simulator.run_for(3s);
+  for (const char* key : {"first", "second", "third"}) keep_trip(key, size);
+  keep_trip("oversized", oversized_size);
+  simulator.run_for(3s);
+  EXPECT_THAT(list_kept_keys(), ElementsAreArray({"second", "third"}));
+}
+
 TEST_F(KeptTripEvictionTest, PurgeAndRestoreReduceTheReportedBytesAtOnce) {
   keep_many_objects();
   for (const bool restores : {false, true}) {
