@@ -4,12 +4,14 @@
 The backup of an object has the same key. It consists of one line of JSON with the object's state, and then its bytes.
 Without this program, `tail -n +2` yields those bytes. A changed object is copied whole again. A backup is replaced only
 by a complete one, and is never deleted.
-A restore never changes an existing object, and verifies each backup's SHA-256 before it writes any of it. It writes an
-object of over 5 GiB by appends. A restored object has a new Last-Modified, from which its lifecycle age counts.
+A restore never changes an existing object, and verifies each backup's SHA-256 before it writes any of it. Over
+5 GiB, it writes a trip by appends, and any other object in parts. A restored object has a new Last-Modified, from which
+its lifecycle age counts.
 ZoneStore's endpoint and credentials come from the AWS_* environment variables. Each thread keeps one object in $TMPDIR.
 """
 
 import argparse
+import contextlib
 import hashlib
 import http.client
 import json
@@ -89,7 +91,7 @@ class HeaderValueSigner(S3SigV4Auth):
 
 
 def add_headers_parameter(client: Any) -> None:
-    """Gives PutObject the parameter Headers, because boto3 refuses ZoneStore's header and non-ASCII metadata."""
+    """Gives two operations the parameter Headers, because boto3 refuses ZoneStore's header and non-ASCII metadata."""
 
     def save_headers(params: dict[str, Any], context: dict[str, Any], **_: object) -> None:
         context["added_headers"] = {name: HeaderValue(value) for name, value in params.pop("Headers").items()}
@@ -97,10 +99,11 @@ def add_headers_parameter(client: Any) -> None:
     def add_headers(params: dict[str, Any], context: dict[str, Any], **_: object) -> None:
         params["headers"].update(context["added_headers"])
 
-    client.meta.events.register("provide-client-params.s3.PutObject", save_headers)
-    client.meta.events.register("before-call.s3.PutObject", add_headers)
     AUTH_TYPE_MAPS["header-value"] = HeaderValueSigner
-    client.meta.events.register("choose-signer.s3.PutObject", lambda **_: "header-value")
+    for operation in "PutObject", "CreateMultipartUpload":
+        client.meta.events.register(f"provide-client-params.s3.{operation}", save_headers)
+        client.meta.events.register(f"before-call.s3.{operation}", add_headers)
+        client.meta.events.register(f"choose-signer.s3.{operation}", lambda **_: "header-value")
 
 
 def is_closed(head: Any) -> bool:
@@ -132,17 +135,28 @@ def get_state_digest(backup: Bucket, response: Any) -> str:
     return str(response["Metadata"][STATE_DIGEST_NAME])
 
 
+def is_appended(etag: str, size: int) -> bool:
+    """The ETag of an appended object ends with its size."""
+    return etag.endswith(f'{size:016x}-1"')
+
+
+def needs_parts(etag: str, size: int) -> bool:
+    return size > MAX_WRITE_SIZE and not is_appended(etag, size)
+
+
 def may_be_interrupted_restore(head: Any) -> bool:
     size = int(head["ContentLength"])
-    return size > 0 and size % MAX_WRITE_SIZE == 0 and not is_closed(head)
+    return size > 0 and (size % MAX_WRITE_SIZE == 0 or needs_parts(head["ETag"], size)) and not is_closed(head)
 
 
-def check_complete(size: int, saved_state: ObjectState) -> None:
-    if size < saved_state.size:
-        raise ValueError(
-            f"it exists with {size} of {saved_state.size} bytes; "
-            "if an interrupted restore wrote it, delete it and restore it again, and otherwise delete its backup"
-        )
+def check_complete(head: Any, saved_state: ObjectState) -> None:
+    """Requires may_be_interrupted_restore(head)."""
+    size = int(head["ContentLength"])
+    remedy = "if an interrupted restore wrote it, delete it and restore it again, and otherwise delete its backup"
+    if size < saved_state.size and size % MAX_WRITE_SIZE == 0:
+        raise ValueError(f"it exists with {size} of {saved_state.size} bytes; {remedy}")
+    if size == saved_state.size and saved_state.is_closed and needs_parts(saved_state.etag, size):
+        raise ValueError(f"it exists, but is not closed like its backup; {remedy}")
 
 
 def read_saved_state(body: Any, expected_digest: str) -> ObjectState:
@@ -175,7 +189,7 @@ def back_up_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
     if previous is not None and may_be_interrupted_restore(head):
         response = backup.client.get_object(Bucket=backup.name, Key=key)
         with response["Body"] as body:
-            check_complete(state.size, read_saved_state(body, get_state_digest(backup, response)))
+            check_complete(head, read_saved_state(body, get_state_digest(backup, response)))
     with tempfile.TemporaryFile() as file:
         file.write(state_line)
         metadata = {STATE_DIGEST_NAME: digest}
@@ -194,6 +208,27 @@ def quote_ascii(text: str) -> str:
     return "".join(quote(character, safe="") if character.isascii() else character for character in text)
 
 
+def upload_parts(bucket: Bucket, key: str, file: IO[bytes], state: ObjectState, headers: dict[str, str]) -> None:
+    """Appends would make the object a trip, and hide the MD5 that tools store in its metadata."""
+    upload = {"Bucket": bucket.name, "Key": key}
+    upload["UploadId"] = bucket.client.create_multipart_upload(**upload, Headers=headers)["UploadId"]
+    try:
+        parts = []
+        for number, offset in enumerate(range(0, state.size, MAX_WRITE_SIZE), start=1):
+            file.seek(offset)
+            chunk = ReadFileChunk(file, min(state.size - offset, MAX_WRITE_SIZE), state.size)
+            response = bucket.client.upload_part(**upload, PartNumber=number, Body=chunk)
+            parts.append({"PartNumber": number, "ETag": response["ETag"]})
+        response = bucket.client.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts}, IfNoneMatch="*")
+    except BaseException:
+        with contextlib.suppress(BotoCoreError, ClientError):
+            bucket.client.abort_multipart_upload(**upload)
+        raise
+    if state.is_closed:
+        headers = {"x-amz-write-offset-bytes": str(state.size), FINAL_HEADER: "true", "If-Match": response["ETag"]}
+        bucket.client.put_object(Bucket=bucket.name, Key=key, Headers=headers)
+
+
 def restore_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
     """Returns whether it has written the object. Up to MAX_WRITE_SIZE, one atomic request has all bytes."""
     response = backup.client.get_object(Bucket=backup.name, Key=key)
@@ -201,22 +236,24 @@ def restore_object(bucket: Bucket, backup: Bucket, key: str) -> bool:
         state = read_saved_state(body, get_state_digest(backup, response))
         if (head := bucket.find_object(key)) is not None:
             if may_be_interrupted_restore(head):
-                check_complete(head["ContentLength"], state)
+                check_complete(head, state)
             return False
         digest = copy_bytes(body, file, state.size)
         if digest != response["Metadata"].get(CONTENT_DIGEST_NAME, digest):  # It is optional, as for an empty object.
             raise ValueError(f"the backup is damaged: its bytes do not match {CONTENT_DIGEST_NAME}")
-        # The ETag of an appended object ends with its size.
-        is_appended = state.etag.endswith(f'{state.size:016x}-1"') or state.size > MAX_WRITE_SIZE
         # botocore finds the headers that it extends, such as Content-Encoding, only by these names.
-        headers = {name.title(): value for name, value in state.headers.items()} | {"If-None-Match": "*"}
+        headers = {name.title(): value for name, value in state.headers.items()}
         if headers.get("Content-Type") == DEFAULT_CONTENT_TYPE:  # It would count toward the limit of stored headers.
             del headers["Content-Type"]
         if state.tags:
             headers["x-amz-tagging"] = "&".join("=".join(map(quote_ascii, tag)) for tag in state.tags.items())
+        if needs_parts(state.etag, state.size):
+            upload_parts(bucket, key, file, state, headers)
+            return True
+        headers["If-None-Match"] = "*"
         for offset in range(0, max(state.size, 1), MAX_WRITE_SIZE):
             length = min(state.size - offset, MAX_WRITE_SIZE)
-            if is_appended:
+            if is_appended(state.etag, state.size):
                 headers["x-amz-write-offset-bytes"] = str(offset)
             if state.is_closed and offset + length == state.size:
                 headers[FINAL_HEADER] = "true"

@@ -133,6 +133,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A killed gateway omitted completed requests from its access log](kill-omits-access-log-lines.md)
 - [A large body waited behind the whole backlog again for each piece](large-body-requeues.md)
 - [The deletion of one very large object stalled its owner's thread](large-object-stalls-the-owner.md)
+- [A restore above 5 GiB lost rclone's checksum](large-restore-loses-checksum.md)
 - [The only running controller resigned during a failover](last-controller-resigns.md)
 - [A PUT with a late body undid a later write](late-body-shortens-close-wait.md)
 - [A stalled CreateBucket undid a later DeleteBucket](late-bucket-change.md)

@@ -313,7 +313,7 @@ def test_restore_in_several_writes_verifies_all_bytes_first(start_cluster):
     program = runpy.run_path(str(PROGRAM_PATH))
     program["restore_object"].__globals__["MAX_WRITE_SIZE"] = 4
     bucket, backup = (program["Bucket"](create_bucket(cluster, name), name) for name in (BUCKET, BACKUP_BUCKET))
-    bucket.client.put_object(Bucket=BUCKET, Key=TRIP, Body=b"0123456789")
+    append_object(bucket.client, BUCKET, TRIP, 0, b"0123456789")
     assert program["back_up_object"](bucket, backup, TRIP)
     program["add_headers_parameter"](bucket.client)
     bucket.client.delete_object(Bucket=BUCKET, Key=TRIP)
@@ -327,6 +327,64 @@ def test_restore_in_several_writes_verifies_all_bytes_first(start_cluster):
     with pytest.raises(ValueError, match="the backup is damaged"):
         program["restore_object"](bucket, backup, TRIP)
     assert list_keys(bucket.client, BUCKET) == []
+
+
+def back_up_large_upload(cluster, is_closed):
+    """Returns the program, the emptied bucket, its backup, and the description of an upload above MAX_WRITE_SIZE."""
+    program = runpy.run_path(str(PROGRAM_PATH))
+    program["restore_object"].__globals__["MAX_WRITE_SIZE"] = 5 * MIB
+    bucket, backup = (program["Bucket"](create_bucket(cluster, name), name) for name in (BUCKET, BACKUP_BUCKET))
+    body = random.randbytes(10 * MIB + 3)
+    attributes = {"Metadata": {"md5chksum": "digest"}, "ContentType": "video/mp4", "Tagging": "reviewed=yes"}
+    bucket.client.upload_fileobj(io.BytesIO(body), BUCKET, TRIP, ExtraArgs=attributes)
+    if is_closed:
+        headers = {"x-amz-write-offset-bytes": str(len(body)), "x-zonestore-final": "true"}
+        raw_client = RawClient(cluster.endpoints[0], cluster.credentials)
+        assert raw_client.send_request("PUT", f"/{BUCKET}/{TRIP}", headers=headers).status == 200
+    bucket.client.put_object_legal_hold(Bucket=BUCKET, Key=TRIP, LegalHold={"Status": "ON"})
+    expected_objects = describe_objects(bucket.client)
+    assert program["back_up_object"](bucket, backup, TRIP)
+    bucket.client.put_object_legal_hold(Bucket=BUCKET, Key=TRIP, LegalHold={"Status": "OFF"})
+    bucket.client.delete_object(Bucket=BUCKET, Key=TRIP)
+    program["add_headers_parameter"](bucket.client)
+    return program, bucket, backup, expected_objects
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_restore_of_a_large_upload_keeps_its_checksum_entry(start_cluster, is_closed):
+    program, bucket, backup, expected_objects = back_up_large_upload(start_cluster(**SMALL_SHAPE), is_closed)
+    assert program["restore_object"](bucket, backup, TRIP)
+    assert bucket.client.head_object(Bucket=BUCKET, Key=TRIP)["Metadata"] == {"md5chksum": "digest"}
+    assert describe_objects(bucket.client) == expected_objects
+    assert not program["restore_object"](bucket, backup, TRIP)
+
+
+def test_restore_in_parts_keeps_an_object_that_was_created_meanwhile(start_cluster):
+    cluster = start_cluster(**SMALL_SHAPE)
+    program, bucket, backup, _ = back_up_large_upload(cluster, is_closed=True)
+
+    def create_object(**_):
+        connect_client(cluster).put_object(Bucket=BUCKET, Key=TRIP, Body=b"newer")
+
+    bucket.client.meta.events.register("after-call.s3.UploadPart", create_object)
+    with expect_error(412, "PreconditionFailed"):
+        program["restore_object"](bucket, backup, TRIP)
+    assert read_object(bucket.client, BUCKET, TRIP) == b"newer"
+    assert "Uploads" not in bucket.client.list_multipart_uploads(Bucket=BUCKET)
+
+
+def test_restore_that_ends_before_the_close_does_not_replace_its_backup(start_cluster):
+    program, bucket, backup, _ = back_up_large_upload(start_cluster(**SMALL_SHAPE), is_closed=True)
+
+    def interrupt_restore(**_):
+        raise InterruptedError
+
+    bucket.client.meta.events.register("after-call.s3.CompleteMultipartUpload", interrupt_restore)
+    with pytest.raises(InterruptedError):
+        program["restore_object"](bucket, backup, TRIP)
+    for name in "back_up_object", "restore_object":
+        with pytest.raises(ValueError, match="not closed like its backup"):
+            program[name](bucket, backup, TRIP)
 
 
 @pytest.mark.parametrize("option", ["prefix", "backup-endpoint", "backup-profile"])
