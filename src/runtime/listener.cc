@@ -52,6 +52,18 @@ class ListenerRegistry {
   std::map<std::string, std::deque<Member>> members_;
 };
 
+// Accepted sockets inherit it. Without it, a connection that carries no data, such as that of a follower of a silent
+// trip, would stay open after its peer has vanished. The probes end it after 3 minutes.
+void enable_keep_alive(int socket) {
+  const auto set_option = [&](int level, int name, int value) {
+    setsockopt(socket, level, name, &value, sizeof(value));
+  };
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 60);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  set_option(IPPROTO_TCP, TCP_KEEPCNT, 12);
+}
+
 }  // namespace
 
 std::unique_ptr<Stream> AcceptedSocket::create_stream(EventLoop& loop) {
@@ -73,6 +85,7 @@ Result<std::unique_ptr<Listener>> Listener::listen_for_sockets(EventLoop& loop, 
   ZS_ASSIGN(const auto candidates, resolve_address(host_port));
   const SocketAddress& resolved = candidates.front();
   ZS_ASSIGN(FileDescriptor socket, open_tcp_socket(resolved));
+  enable_keep_alive(socket.get());
   const int option = reuse_port ? 1 : 0;
   if (setsockopt(socket.get(), SOL_SOCKET, SO_REUSEPORT, &option, sizeof(option)) != 0 ||
       bind(socket.get(), resolved.get_pointer(), resolved.size) != 0 || ::listen(socket.get(), kBacklog) != 0) {

@@ -1,7 +1,10 @@
 """Which connections a gateway serves at `max_connections`."""
 
 import contextlib
+import os
+import re
 import time
+from pathlib import Path
 
 import pytest
 from support.operations import SMALL_SHAPE, connect_client
@@ -66,3 +69,17 @@ def test_followers_leave_connections_to_other_requests(client):
         wait_until(lambda: client.send_request("HEAD", "/trips").status == 200, "another request is served")
     with contextlib.ExitStack() as stack:
         wait_until(lambda: start_follower(stack), "the closed followers no longer count")
+
+
+def test_gateway_probes_the_connection_of_a_silent_follower(client):
+    """Nothing else would end the connection if the follower's machine vanished."""
+    assert client.send_request("PUT", "/trips/trip", {"x-amz-write-offset-bytes": "0"}, b"x").status == 200
+    with client.start_request("GET", "/trips/trip", {"x-zonestore-follow": "true"}) as connection:
+        assert connection.recv(4096).startswith(b"HTTP/1.1 200")
+        ports = f":{connection.getpeername()[1]:04X} [0-9A-F]+:{connection.getsockname()[1]:04X}"
+
+        def has_keep_alive_timer():
+            timer = re.search(rf"{ports} 01 \S+ 02:(\S+)", Path("/proc/net/tcp").read_text())
+            return timer and int(timer[1], 16) <= 60 * os.sysconf("SC_CLK_TCK")
+
+        wait_until(has_keep_alive_timer, "the gateway's socket has a keep-alive timer of at most 60 s", timeout_s=10)
