@@ -19,6 +19,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [The backup verified the other store with ZoneStore's authority](backup-uses-wrong-authority.md)
 - [One bad drive file stopped its whole target](bad-drive-file-stops-target.md)
 - [After a power loss, one unreadable sector kept a range down](bad-sector-blocks-recovery.md)
+- [After a target returned at 85% full, GC and repair stopped](borrowed-zones-stop-repair.md)
 - [A new bucket lacked its location](bucket-lacks-its-location.md)
 - [A recursive `aws s3 mv` evicted the closing append that it had kept](bulk-move-evicts-closing-append.md)
 - [Behind a busy proxy, a delayed PUT or DELETE undid a later write](busy-proxy-skips-close-wait.md)
@@ -129,6 +130,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A target that could not reach other targets blocked a failover](isolated-target-blocks-recovery.md)
 - [`key` and `credential` commands were slow with two failure domains](key-commands-wait-for-three-domains.md)
 - [`key list` confirmed a change of the cluster secret without storing the keys](key-list-misses-unrestarted-gateway.md)
+- [`key list` rewrote the webhooks each time](key-list-rewrites-webhooks.md)
 - [`key remove` called a key invalid that every gateway accepted](key-remove-misses-configured-key.md)
 - [A killed gateway omitted completed requests from its access log](kill-omits-access-log-lines.md)
 - [A large body waited behind the whole backlog again for each piece](large-body-requeues.md)
@@ -188,16 +190,12 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [One zone header of another drive made a whole drive foreign](one-zone-makes-a-drive-foreign.md)
 - [An open request changed objects after its credentials had become invalid](open-request-outlives-revocation.md)
 - [After one start on old copies, the original drives were stale for ever](original-drives-stay-stale.md)
+- [Another bucket postponed the closing of idle trips](other-bucket-postpones-closing.md)
 - [A late request passed as the retry of another, or as the successor of a late one](other-request-passes-as-retry.md)
 - [A restart of targets evicted kept trips that were within their budget](outage-evicts-kept-trips.md)
 - [While a target was down, kept trips had no limit](outage-lifts-kept-trip-limit.md)
 - [After many deletions, every new key counted as recently changed](overflowing-marks-delay-new-keys.md)
 - [A change of a bucket took effect although its 503 named overload](overload-refusal-has-effect.md)
-- [After many deletions, every new key counted as recently changed](overflowing-marks-delay-new-keys.md)
-- [A restart of targets evicted kept trips that were within their budget](outage-evicts-kept-trips.md)
-- [Another bucket postponed the closing of idle trips](other-bucket-postpones-closing.md)
-- [A late request passed as the retry of another, or as the successor of a late one](other-request-passes-as-retry.md)
-- [After many deletions, every new key counted as recently changed](overflowing-marks-delay-new-keys.md)
 - [DeleteObjects quoted oversized keys](oversized-delete-key.md)
 - [An overwrite aborted a download, and clients then joined two objects (partly open)](overwrite-aborts-download.md)
 - [A rebuild took a cluster's own drives for several clusters](own-drives-are-several-clusters.md)
@@ -207,6 +205,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A GET of a trip's only part mixed two sizes](part-read-mixes-two-sizes.md)
 - [A partitioned gateway stayed ready](partitioned-gateway-stays-ready.md)
 - [Partitioned gateways voted every healthy target out of service](partitioned-gateways-disable-targets.md)
+- [Nodes that are partitioned together serve a revoked key when the partition ends (open)](partitioned-nodes-miss-a-revocation.md)
 - [A target that could not reach the other targets stopped GC](partitioned-target-stops-gc.md)
 - [Behind a proxy, a paused gateway stalled uploads for a minute](paused-gateway-behind-proxy.md)
 - [A paused gateway executed an administrator's command late](paused-gateway-undoes-command.md)
@@ -281,8 +280,8 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A repeated recovery halted a cluster whose etcd was intact](repeated-recovery-halts-the-cluster.md)
 - [After most gateways had crashed, every later failover waited 5 s](repeated-wait-for-crashed-gateways.md)
 - [A replaced part kept its space until the upload ended](replaced-part-keeps-space.md)
-- [A reservation in another range caused a final 403](reservation-in-other-range-gives-403.md)
 - [A replaced URL still received new events](replaced-webhook-receives-events.md)
+- [A reservation in another range caused a final 403](reservation-in-other-range-gives-403.md)
 - [Responses were not XML 1.0](responses-not-xml.md)
 - [A restart forgot reported damage](restart-forgets-damage.md)
 - [The restore accepted a damaged backup](restore-accepts-damaged-backup.md)
@@ -298,10 +297,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [An almost empty cluster answered 507 when its third failure domain returned](returning-domain-answers-507.md)
 - [A replaced node's address made healthy controllers resign](reused-address-causes-resignations.md)
 - [A gateway without etcd, after a pause, or with a stuck thread served revoked credentials](revocation-misses-a-gateway.md)
-- [A partitioned gateway, or one whose link dropped large packets, served a removed key](unanswered-round-counts-as-check.md)
-- [Nodes that are partitioned together serve a revoked key when the partition ends (open)](partitioned-nodes-miss-a-revocation.md)
 - [`key remove` did not wait for a gateway that was down, and warned about one that had the revocation](revocation-skips-down-gateway.md)
-- [`key list` rewrote the webhooks each time](key-list-rewrites-webhooks.md)
 - [With many revocations, a new one never applied](revocations-stop-applying.md)
 - [A revocation succeeded although etcd had lost it](revoke-succeeds-after-etcd-loss.md)
 - [A drain onto smaller zones filled the remaining old targets](rewrites-fill-old-targets.md)
@@ -328,6 +324,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A DELETE or copy with a slow head undid a later write](slow-head-undoes-later-write.md)
 - [Each slow or presigned part reads all parts of its upload](slow-parts-scan-their-upload.md)
 - [A steady, slow reader was disconnected behind a proxy](slow-reader-behind-proxy.md)
+- [One drive whose reads hung stopped GC, and most writes](slow-reads-stop-gc.md)
 - [A slow first append could not recreate a deleted trip](slow-recreation-is-refused.md)
 - [The check for overtaken requests starved slow clients](slow-requests-starve.md)
 - [Two slow targets caused 507 at 85% full](slow-targets-cause-507.md)
@@ -368,6 +365,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Different trips had the same ETag, so `s3cmd sync` mixed up their bytes](trips-share-an-etag.md)
 - [Two clocks that were ahead, among 12, expired new objects](two-fast-clocks-expire-objects.md)
 - [Unanswered DNS queries for a webhook kept a gateway from reconnecting to its targets](unanswered-lookups-block-connections.md)
+- [A partitioned gateway, or one whose link dropped large packets, served a removed key](unanswered-round-counts-as-check.md)
 - [A delete that permitted an erasure was dropped afterwards](undecided-delete-permits-an-erasure.md)
 - [A repair that permitted an erasure was dropped afterwards](undecided-repair-permits-an-erasure.md)
 - [A target that the controllers did not hear kept its replicas for ever](unheard-target-hides-lost-drive.md)
