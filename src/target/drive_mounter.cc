@@ -179,7 +179,10 @@ Task<> DriveMounter::store_clean_stop() {
     writes.push_back(await_write(log.write_superblock()));
   }
   // After an error, the stop counts as a crash.
-  std::ignore = co_await when_all(std::move(writes));
+  const std::vector<Result<void>> results = co_await when_all(std::move(writes));
+  if (std::cmp_equal(std::ranges::count_if(results, [](const auto& result) { return result.has_value(); }),
+                     stores_.size()))
+    ZS_PROBE("target.clean_stop_stored");
 }
 
 Task<Result<void>> DriveMounter::await_write(Task<Result<void>> write) {

@@ -70,6 +70,7 @@ void FaultInjector::start_faults() {
   initially_lost_target_ = lost_target_;
   for (const Node* target : cluster_.get_nodes(Role::kTarget))
     initial_incarnations_[target] = target->process.get_incarnation();
+  clean_stop_counts_.clear();
   silently_damaged_target_ = nullptr;
   outage_images_.clear();
   schedule_outage_snapshot();
@@ -103,6 +104,10 @@ void FaultInjector::schedule_next_fault() {
 }
 
 void FaultInjector::inject_at_probe(Process& process, std::string_view probe_name) {
+  if (probe_name == "target.clean_stop_stored") {
+    ++clean_stop_counts_[&process];
+    return;
+  }
   if (probe_name == "coding.data_written" && std::exchange(corrupts_next_members_, false)) corrupt_open_members();
   if (!random_.draw_boolean(config_.probe_fault_probability / static_cast<double>(++probe_counts_[probe_name]))) return;
   for (Node& node : cluster_.get_nodes()) {

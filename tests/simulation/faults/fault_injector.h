@@ -142,6 +142,7 @@ class FaultInjector {
   std::map<std::string_view, uint64_t> probe_counts_;
   std::vector<Node*> damaged_targets_;
   std::map<const Node*, uint64_t> initial_incarnations_;  // Of the targets, at start_faults().
+  std::map<const Process*, uint64_t> clean_stop_counts_;  // Since start_faults().
   Node* silently_damaged_target_ = nullptr;
   std::map<SimulatedMedia*, SimulatedMedia::Snapshot> outage_images_;
   std::set<const SimulatedMedia*> foreign_drives_;

@@ -51,14 +51,17 @@ Task<> FaultInjector::run_operator() {
   }
 }
 
-// docs/promises.md: a replaced drive is awaited only if two other targets have had a fault.
+// docs/promises.md: a replaced drive is awaited only if two other targets were damaged or stopped uncleanly.
 bool FaultInjector::may_await_replaced_drive() const {
   int damaged_count = 0;
   int faulty_count = 0;
   for (const auto& [target, initial_incarnation] : initial_incarnations_) {
     const bool is_damaged = target == initially_lost_target_ || std::ranges::count(damaged_targets_, target) > 0;
     if (is_damaged) ++damaged_count;
-    if (is_damaged || target->process.get_incarnation() != initial_incarnation) ++faulty_count;
+    // The stop and the next start each increment the incarnation.
+    const auto clean_stops = clean_stop_counts_.find(&target->process);
+    const uint64_t clean_increment = clean_stops == clean_stop_counts_.end() ? 0 : 2 * clean_stops->second;
+    if (is_damaged || target->process.get_incarnation() > initial_incarnation + clean_increment) ++faulty_count;
   }
   return damaged_count > 0 && faulty_count >= kReplicaCount;
 }
