@@ -9,8 +9,12 @@ class DriveIdentityTest : public RebuildTest {
  protected:
   using Image = SimulatedMedia::Snapshot;
 
-  explicit DriveIdentityTest(size_t target_count = 6, size_t drive_count = 1)
-      : RebuildTest({.target_count = target_count, .failure_domain_count = target_count, .drive_count = drive_count}) {
+  explicit DriveIdentityTest(size_t target_count = 6, size_t drive_count = 1,
+                             uint32_t cluster_version = kMaxClusterVersion)
+      : RebuildTest({.cluster_version = cluster_version,
+                     .target_count = target_count,
+                     .failure_domain_count = target_count,
+                     .drive_count = drive_count}) {
     options.target_timeout = 5s;
     append_chunks(3);
   }

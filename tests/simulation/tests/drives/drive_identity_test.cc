@@ -67,6 +67,23 @@ TEST_F(ForeignDriveTest, RebuildFromASnapshotIgnoresIt) {
   EXPECT_TRUE(has_contents(*targets[0], *foreign_image));
 }
 
+// Until the upgrade from release 0.4.0 is finalized.
+class VersionTwoIdentityTest : public DriveIdentityTest {
+ protected:
+  VersionTwoIdentityTest() : DriveIdentityTest(/*target_count=*/3, /*drive_count=*/1, /*cluster_version=*/2) {}
+};
+
+TEST_F(VersionTwoIdentityTest, OneReplacedDriveIsNotAwaitedAfterARollbackAndAPowerLoss) {
+  const Image copy = targets[1]->drives.back().take_snapshot();
+  append_chunks(3);
+  for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
+  exchange_drive(*targets[0]);
+  exchange_drive(*targets[1], copy);
+  for (Node& node : cluster.get_nodes()) node.process.start_process();
+  expect_complete_trip();
+  expect_healthy_cluster();
+}
+
 TEST_F(ThreeTargetIdentityTest, OneReplacedDriveIsNotAwaitedAfterARollbackAndAPlannedOutage) {
   const Image copy = targets[1]->drives.back().take_snapshot();
   append_chunks(3);
