@@ -18,7 +18,7 @@ The map publishes each of these as down, so the status counts the missing copies
 | A target that only witnesses reach | Compare boot ids only | A drive that fails within that boot stays unnoticed, and a witness of 0.4.0 reports no boot id |
 | | Relay its heartbeats through a gateway | Not built. It keeps the capacity, but registration, directives and the target list would need the relay too |
 | | Declare it down | The witnesses stop probing it, so it could not return when writes need it. With three domains, writes would stop for a fault that costs nothing otherwise |
-| | **A flag that each tick recomputes** | It is set while the heard targets span three writable domains, and not while the controller is congested or hears under half of the nodes |
+| | **A flag that each tick recomputes** | It is set unless [writes need its space](bugs/unheard-target-stops-writes-beside-full-domain.md) or [reads need its replicas](bugs/unheard-targets-count-as-unreadable.md). At first, three heard domains sufficed, even full ones. It is not set while the controller is congested or hears under half of the nodes |
 
 The 10 s leave a better connected standby the time to take over. Reads still try such a target, as their last choice.
 
@@ -29,5 +29,5 @@ The 10 s leave a better connected standby the time to take over. Reads still try
 
 ## Limits
 
-- While writes need an unheard target, its last report still counts, and the status shows only `controller_unreachable`. Repair would have no destination then.
+- While writes need an unheard target, its last report still counts, and the status shows only `controller_unreachable`. A complete repair would not fit then.
 - A new controller inherits only a grace period that has ended.

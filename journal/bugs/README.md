@@ -369,6 +369,8 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A delete that permitted an erasure was dropped afterwards](undecided-delete-permits-an-erasure.md)
 - [A repair that permitted an erasure was dropped afterwards](undecided-repair-permits-an-erasure.md)
 - [A target that the controllers did not hear kept its replicas for ever](unheard-target-hides-lost-drive.md)
+- [One cut link to the controller stopped all writes beside a small failure domain](unheard-target-stops-writes-beside-full-domain.md)
+- [Three unheard targets made the status `unavailable`, although every read succeeded](unheard-targets-count-as-unreadable.md)
 - [After a rebuild, all requests wait for a stopped target that never joined](unjoined-target-is-awaited.md)
 - [The failed drives of an unlisted target were not repaired](unlisted-target-is-not-repaired.md)
 - [With two failure domains, a restarted gateway refused preflights](unlogged-change-disables-cors.md)

@@ -12,6 +12,7 @@
 #include "controller/recovery_problems.h"
 #include "controller/status_problem.h"
 #include "controller/target_map.h"
+#include "controller/unheard_targets.h"
 #include "controller/zone_size_problems.h"
 #include "protocol/coding_policy.h"
 
@@ -134,7 +135,9 @@ class StatusBuilder {
     }
     status_.set_under_replicated_segments(summary_.under_replicated_segments);
     status_.set_unverified_segments(summary_.unverified_segments);
-    status_.set_unreadable_segments(summary_.unreadable_segments);
+    // Reads still reach unheard targets, which return to service until no segment is unreadable without them.
+    if (std::ranges::none_of(state_.members, [](const auto& entry) { return can_return_to_service(entry.second); }))
+      status_.set_unreadable_segments(summary_.unreadable_segments);
     status_.set_draining_segments(summary_.draining_segments);
   }
 
@@ -196,7 +199,7 @@ class StatusBuilder {
   }
 
   void check_redundancy() {
-    if (summary_.unreadable_segments > 0) {
+    if (status_.unreadable_segments() > 0) {
       add_problem(Health::kUnavailable, "segments_unreadable",
                   fmt::format("{} segments have no readable replica", summary_.unreadable_segments),
                   "Start the targets that are down, with their original drives.");

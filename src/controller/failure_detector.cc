@@ -98,39 +98,9 @@ void FailureDetector::check_members(Duration elapsed) {
     }
   }
   update_exclusions();
-  update_unheard_targets();
+  unheard_targets_.update_members(/*may_be_own_fault=*/!hears_most_nodes_ || state_.is_congested);
   update_down_durations(elapsed);
   update_gateway_lists();
-}
-
-// A drive of such a target may have failed since its last report. It stays in service only while this controller may be
-// at fault, or while writes need it, in which case repair would have no destination either.
-void FailureDetector::update_unheard_targets() {
-  std::vector<Member*> silent_targets;
-  std::set<std::string_view> heard_domains;
-  for (auto& [id, member] : state_.members) {
-    if (member.role != pb::NODE_ROLE_TARGET) continue;
-    const Duration silence = state_.uptime - member.heartbeat_time.value_or(Duration());
-    if (member.liveness != Liveness::kDown && silence >= state_.config.unheard_target_timeout &&
-        state_.is_overdue(member)) {
-      silent_targets.push_back(&member);
-      continue;
-    }
-    member.is_unheard = false;
-    if (heard_domains.size() == kRequiredFailureDomainCount) continue;
-    const NodeEntry& node = state_.nodes.at(id.node_id);
-    if (get_target_state(state_, id.node_id) == pb::TARGET_STATE_UP && count_writable_zones(node).zone_count > 0)
-      heard_domains.insert(node.failure_domain);
-  }
-  const bool may_be_own_fault = !hears_most_nodes_ || state_.is_congested;
-  for (Member* member : silent_targets) {
-    const bool is_unheard =
-        heard_domains.size() == kRequiredFailureDomainCount && (member->is_unheard || !may_be_own_fault);
-    if (std::exchange(member->is_unheard, is_unheard) || !is_unheard) continue;
-    ZS_PROBE("controller.target_unheard");
-    log_warning("target={} is out of service, because it has sent no heartbeat for unheard_target_timeout={}s",
-                state_.nodes.at(member->id.node_id).record.name(), to_seconds(state_.config.unheard_target_timeout));
-  }
 }
 
 void FailureDetector::update_down_durations(Duration elapsed) {

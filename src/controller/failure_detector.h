@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "controller/cross_check.h"
+#include "controller/unheard_targets.h"
 
 namespace zonestore {
 
@@ -39,7 +40,6 @@ class FailureDetector {
   bool has_timed_out(const Member& member) const;
   LinkGraph make_link_graph() const;
   void update_exclusions();
-  void update_unheard_targets();
   void update_down_durations(Duration elapsed);
   void update_gateway_lists();
   void probe_overdue_members();
@@ -54,6 +54,7 @@ class FailureDetector {
   TaskScope& scope_;
   ReportedLinks reported_links_;
   CrossCheck cross_check_{state_, reported_links_, scope_};
+  UnheardTargets unheard_targets_{state_};
   std::map<uint32_t, Exclusion> exclusions_;  // The current and the recent ones.
   std::set<uint32_t> down_gateway_ids_;
   std::vector<std::string> relay_addresses_;

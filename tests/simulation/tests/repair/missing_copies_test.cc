@@ -1,3 +1,4 @@
+#include "simulation/tests/known_issue.h"
 #include "simulation/tests/scenario_fixture.h"
 
 namespace zonestore::simulation {
@@ -139,6 +140,121 @@ TEST_F(FourTargetMissingCopiesTest, UnheardTargetReturnsToServiceWhenWritesNeedI
   holders[1]->process.crash_process();
   simulator.run_for(5s);
   append_chunks(10);
+  expect_complete_trip();
+}
+
+// Targets that the controller cannot reach, while all other nodes reach them.
+class UnheardTargetsTest : public ScenarioTest {
+ protected:
+  // More than one target holds, and less than two hold.
+  static constexpr int kLargeChunkCount = 300;
+
+  // The last failure domain has one target, and the others have two.
+  UnheardTargetsTest()
+      : ScenarioTest(
+            {.target_count = 7, .failure_domain_count = 4, .controller{.restart_grace_period = kGracePeriod}}) {
+    append_chunks(10);
+    simulator.run_for(5s);
+  }
+
+  pb::ClusterStatus fetch_status() { return run_task(cluster.get_admin_client().get_status()).value(); }
+
+  int64_t count_lost_targets() {
+    return std::ranges::count(fetch_status().nodes(), "lost", &pb::ClusterStatus::Node::state);
+  }
+
+  void cut_controller_links(const std::vector<Node*>& targets) {
+    for (const Node* target : targets) {
+      cluster.get_network().set_link_state(target->process, controller, LinkState::kDropping);
+      cluster.get_network().set_link_state(controller, target->process, LinkState::kDropping);
+    }
+  }
+
+  // The small failure domain is then one of three that the controller hears.
+  void cut_links_of_large_domain() {
+    const std::vector<Node*> targets = cluster.get_nodes(Role::kTarget);
+    ASSERT_EQ(targets[0]->failure_domain, targets[4]->failure_domain);
+    cut_controller_links({targets[0], targets[4]});
+  }
+
+  void restart_controller() {
+    controller.crash_process();
+    controller.start_process();
+  }
+
+  void expect_successful_appends(int count) {
+    const uint64_t expected_size = trip_size + (count * kChunkSize);
+    while (trip_size < expected_size && append_chunk().outcome == Outcome::kSucceeded) simulator.run_for(50ms);
+    EXPECT_EQ(trip_size, expected_size) << "an append failed";
+  }
+
+  Process& controller = cluster.get_nodes(Role::kController).front()->process;
+};
+
+TEST_F(UnheardTargetsTest, StayInServiceIfTheHeardTargetsCannotStoreTheData) {
+  expect_successful_appends(kLargeChunkCount);
+  cut_links_of_large_domain();
+  simulator.run_for(3 * kGracePeriod);
+  EXPECT_EQ(count_lost_targets(), 0);
+  expect_successful_appends(30);
+  restart_controller();
+  simulator.run_for(3 * kGracePeriod);
+  expect_successful_appends(30);
+}
+
+TEST_F(UnheardTargetsTest, ReturnToServiceWhenAHeardDomainIsFull) {
+  cut_links_of_large_domain();
+  simulator.run_for(3 * kGracePeriod);
+  EXPECT_EQ(count_lost_targets(), 2);
+  expect_successful_appends(kLargeChunkCount);
+  EXPECT_EQ(count_lost_targets(), 0);
+  expect_complete_trip();
+
+  ASSERT_EQ(run_task(client.execute_request(trip, {.kind = RequestKind::kDelete})).outcome, Outcome::kSucceeded);
+  simulator.run_for(4 * kGracePeriod);
+  EXPECT_EQ(count_lost_targets(), 2);
+}
+
+TEST_F(UnheardTargetsTest, ReturnToServiceWithoutAReportInTheCurrentTerm) {
+  cut_links_of_large_domain();
+  restart_controller();
+  simulator.run_for(3 * kGracePeriod);
+  EXPECT_KNOWN_ISSUE("bugs/unheard-target-stops-writes-beside-full-domain.md",
+                     expect_successful_appends(kLargeChunkCount), "an append failed");
+}
+
+TEST_F(UnheardTargetsTest, SegmentWithOnlyUnheardReplicasIsReadableAndRepaired) {
+  const std::vector<Node*> holders = locate_trip();
+  cut_controller_links(holders);
+  for (const Duration end_time = simulator.get_time() + 6 * kGracePeriod; simulator.get_time() < end_time;) {
+    simulator.run_for(200ms);
+    const pb::ClusterStatus status = fetch_status();
+    ASSERT_EQ(status.unreadable_segments(), 0);
+    ASSERT_NE(status.health(), "unavailable");
+  }
+  for (Node* target : holders) target->process.crash_process();
+  expect_complete_trip();
+}
+
+TEST_F(UnheardTargetsTest, SegmentIsReadableWithoutAReportInTheCurrentTerm) {
+  cut_controller_links(locate_trip());
+  restart_controller();
+  simulator.run_for(3 * kGracePeriod);
+  expect_complete_trip();
+  EXPECT_KNOWN_ISSUE("bugs/unheard-targets-count-as-unreadable.md", EXPECT_EQ(fetch_status().unreadable_segments(), 0),
+                     "unreadable_segments");
+}
+
+TEST_F(UnheardTargetsTest, DoNotHideUnreadableSegments) {
+  const std::vector<Node*> holders = locate_trip();
+  const std::vector<Node*> targets = cluster.get_nodes(Role::kTarget);
+  cut_controller_links(
+      {*std::ranges::find_if(targets, [&](const Node* target) { return std::ranges::count(holders, target) == 0; })});
+  simulator.run_for(2 * kGracePeriod);
+  for (Node* target : holders) target->process.crash_process();
+  simulator.run_for(10s);
+  EXPECT_GT(fetch_status().unreadable_segments(), 0);
+  for (Node* target : holders) target->process.start_process();
   expect_complete_trip();
 }
 
