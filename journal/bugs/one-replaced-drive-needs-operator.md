@@ -20,15 +20,15 @@ From cluster version 3, recovery excuses a replaced drive only if one of the oth
 
 **Rejected.** A flag in the footer: a standby log segment has no zone, and recovery needs evidence for it too. The final write count in etcd: etcd may stop first.
 
-**Cost.** A drive that is replaced after a power loss needs the `declare-lost --drive` that the status shows. The simulated operator therefore runs it if one target has lost data and two others have had a fault.
+**Cost.** A drive that is replaced after a power loss needs the `declare-lost --drive` that the status shows. The simulated operator therefore runs it if one target has lost data and two others were damaged or stopped uncleanly.
 A stop takes one more superblock write, also on SIGINT.
 
 **What remains.** Version 2 keeps the rule of 0.4.0, and `AwaitedTargetKnownIssueTest` shows its loss. At any version, two replicas still excuse a drive that returns errors.
 Repair still excuses a replaced drive for a record that two restarted replicas lack although both have a later one.
 
 **Tests.** `DiskThatIsMountedLateIsAwaitedAfterTwoRollbacks`, `OneReplacedDriveIsNotAwaitedAfterARollbackAndAPlannedOutage`, `test_drive_that_is_replaced_during_a_planned_outage_is_not_awaited` and `CopyTest.RepairExcusesOneReplacedDriveButNotTwo`.
-`OneReplacedDriveIsNotAwaitedAfterARollbackAndAPowerLoss` required the loss, because its nodes see the same. `OneReplacedDriveNeedsOnlyItsDeclarationAfterARollbackAndAPowerLoss` replaces it.
+`OneReplacedDriveIsNotAwaitedAfterARollbackAndAPowerLoss` required the loss, because its nodes see the same. `OneReplacedDriveNeedsOnlyItsDeclarationAfterARollbackAndAPowerLoss` replaces it at version 3, and the old test remains at version 2.
 
 **An independent check** (a model) accepted the replaced test as the change of a promise. On real processes, the wait did not occur within the brief's two failures, but did after each power loss with one empty drive, where 0.4.0 served at once.
-That is more likely than the loss which it prevents, and we accept it only because durability ranks first. The check also found the simulated operator too ready: `may_await_replaced_drive` counts clean stops as faults,
-so random seeds would miss a needless wait after them. That is still so.
+That is more likely than the loss which it prevents, and we accept it only because durability ranks first. The check also found the simulated operator too ready: `may_await_replaced_drive` counted clean stops as faults,
+so random seeds would have missed a needless wait after them. It now counts only targets that were damaged, or stopped without storing a clean stop. 1,020 seeds over all modes passed with that.

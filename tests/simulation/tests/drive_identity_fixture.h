@@ -53,6 +53,16 @@ class DriveIdentityTest : public RebuildTest {
     simulator.run_for(5s);
   }
 
+  // The first target returns with an empty drive, and the second one without its last three chunks.
+  void replace_and_roll_back_drives_during_power_loss() {
+    const Image copy = targets[1]->drives.back().take_snapshot();
+    append_chunks(3);
+    for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
+    exchange_drive(*targets[0]);
+    exchange_drive(*targets[1], copy);
+    for (Node& node : cluster.get_nodes()) node.process.start_process();
+  }
+
   std::string expect_refusal() {
     const Result<RebuildReport> report = command.run_command(options);
     EXPECT_TRUE(has_error(report, ErrorCode::kInvalidArgument));

@@ -74,12 +74,7 @@ class VersionTwoIdentityTest : public DriveIdentityTest {
 };
 
 TEST_F(VersionTwoIdentityTest, OneReplacedDriveIsNotAwaitedAfterARollbackAndAPowerLoss) {
-  const Image copy = targets[1]->drives.back().take_snapshot();
-  append_chunks(3);
-  for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
-  exchange_drive(*targets[0]);
-  exchange_drive(*targets[1], copy);
-  for (Node& node : cluster.get_nodes()) node.process.start_process();
+  replace_and_roll_back_drives_during_power_loss();
   expect_complete_trip();
   expect_healthy_cluster();
 }
@@ -100,12 +95,7 @@ TEST_F(ThreeTargetIdentityTest, OneReplacedDriveIsNotAwaitedAfterARollbackAndAPl
 
 // The nodes see the same as in DiskThatIsMountedLateIsAwaitedAfterTwoRollbacks.
 TEST_F(ThreeTargetIdentityTest, OneReplacedDriveNeedsOnlyItsDeclarationAfterARollbackAndAPowerLoss) {
-  const Image copy = targets[1]->drives.back().take_snapshot();
-  append_chunks(3);
-  for (Node& node : cluster.get_nodes()) cluster.cut_power(node);
-  exchange_drive(*targets[0]);
-  exchange_drive(*targets[1], copy);
-  for (Node& node : cluster.get_nodes()) node.process.start_process();
+  replace_and_roll_back_drives_during_power_loss();
   simulator.run_for(5s);
   EXPECT_FALSE(run_task(client.get_object(trip)).is_definite());
   run_task(declare_replaced_drives_lost(cluster.get_admin_client()));
