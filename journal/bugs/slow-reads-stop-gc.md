@@ -6,7 +6,7 @@
 
 **Cause.** Only the latency of writes made a drive slow, and each completed write cleared its stall. So GC kept copying from it. A copy awaited its local read without a limit, and held one of its range's two evacuations for 5 s.
 
-**Open, and no test shows it.** The following fix was built and measured, but is not applied: its probe reads change the simulator's schedule, and one scenario then meets [another fault](borrowed-zones-stop-repair.md).
+**Open, and no test shows it.** The following fix, [read-probes.patch](../read-probes.patch), was built and measured, but is not applied: its probe reads change the simulator's schedule, and one scenario then meets [another fault](borrowed-zones-stop-repair.md).
 
 - A drive's latency is that of its reads if that is higher. It travels in the existing fields, so gateways of 0.4.0 use it too. Reads below 25 ms are ignored, because gateways relay copies from 2 ms of write latency on.
 - Reads and other commands stall separately. So a drive whose reads hang for 30 s is reported as failed, and repaired.

@@ -95,6 +95,14 @@ TEST_F(MissingCopiesTest, UnreachableTargetIsRepaired) {
   expect_trip_to_survive_two_more_losses();
 }
 
+TEST_F(MissingCopiesTest, DriveThatFailsEveryReadIsReported) {
+  for (SimulatedMedia& drive : holders[0]->drives) drive.get_faults().read_failure_probability = 1;
+  run_with_requests(kGracePeriod + 10s);
+  const auto is_failed_drive = testing::Property(&pb::ClusterStatus::Problem::code, "drive_failed");
+  EXPECT_KNOWN_ISSUE("unreadable-drive-gets-repairs.md",
+                     EXPECT_THAT(fetch_status().problems(), Contains(is_failed_drive)), "drive_failed");
+}
+
 TEST_F(MissingCopiesTest, CrashLoopDoesNotRestartTheGracePeriod) {
   for (int count = 0; count < 5; ++count) {
     holders[0]->process.crash_process();
