@@ -248,6 +248,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A recreated bucket forgot its deleted trips (one refusal remains open)](recreated-bucket-forgets-trips.md)
 - [A recreated bucket's events overtook the backlog of its predecessor](recreated-bucket-reorders-events.md)
 - [The refusal of a large write lacked the generation](refusal-lacks-generation.md)
+- [Refusals of many trips keep a range's idle trips open](refusals-keep-other-trips-open.md)
 - [A first append that got 400 delayed the key's next trip](refused-append-blocks-next-trip.md)
 - [A refused append changed the object's date](refused-append-changes-date.md)
 - [A bucket change that got 503 stopped reads with two failure domains](refused-bucket-change-stops-reads.md)
@@ -293,6 +294,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A root from an etcd snapshot crashed its owner instead of halting the cluster](restored-root-crashes-the-owner.md)
 - [A root from an etcd snapshot served without its tail, and reset live data](restored-root-misses-reset-tail.md)
 - [A lifecycle rule from an etcd snapshot deleted objects before the halt](restored-rule-deletes-objects.md)
+- [The download of a deleted object and the writes that need its space](retained-chunks-delay-writes.md)
 - [Append-only credentials can test guesses of stored bytes (a limit)](retry-reveals-stored-bytes.md)
 - [An almost empty cluster answered 507 when its third failure domain returned](returning-domain-answers-507.md)
 - [A replaced node's address made healthy controllers resign](reused-address-causes-resignations.md)
@@ -366,6 +368,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [Two clocks that were ahead, among 12, expired new objects](two-fast-clocks-expire-objects.md)
 - [Unanswered DNS queries for a webhook kept a gateway from reconnecting to its targets](unanswered-lookups-block-connections.md)
 - [A partitioned gateway, or one whose link dropped large packets, served a removed key](unanswered-round-counts-as-check.md)
+- [A gateway that could not check for revocations closed the live trips that it refused](unchecked-gateway-closes-live-trips.md)
 - [A delete that permitted an erasure was dropped afterwards](undecided-delete-permits-an-erasure.md)
 - [A repair that permitted an erasure was dropped afterwards](undecided-repair-permits-an-erasure.md)
 - [A target that the controllers did not hear kept its replicas for ever](unheard-target-hides-lost-drive.md)

@@ -85,7 +85,7 @@ std::vector<std::string> KeyCache::list_disabled_ids() const {
 }
 
 bool KeyCache::accepts_all_keys() const {
-  if (!is_complete() || !list_disabled_ids().empty()) return false;
+  if (!is_current() || !list_disabled_ids().empty()) return false;
   // After a rebuild, the added keys may be known only to the drives until the first one is enabled.
   const std::shared_lock lock(mutex_);
   return !secrets_.empty();

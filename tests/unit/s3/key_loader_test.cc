@@ -117,12 +117,29 @@ TEST_F(KeyLoaderTest, GatewayWithoutEtcdLearnsRevocationsFromAPeer) {
   }
 }
 
+TEST_F(KeyLoaderTest, SlowPeerCausesNoWaitWithoutARevocation) {
+  link_.is_connected = false;
+  peer_latency_ = 1100ms;
+  runtime.run_for(10s);
+  expect_no_waits(10s);
+}
+
 TEST_F(KeyLoaderTest, LogOfASlowPeerStillApplies) {
   link_.is_connected = false;
   peer_latency_ = 1900ms;
   const Credentials revoked = revoke_new_credentials();
   runtime.run_for(KeyCache::kMaxCheckAge);
   EXPECT_EQ(get_error_code(revoked), kRevoked);
+  runtime.run_for(10s);
+  EXPECT_EQ(get_error_code(root_credentials), kAccepted);  // It waits for the next answer.
+}
+
+// Otherwise the trips whose appends it refuses would count as idle.
+TEST_F(KeyLoaderTest, GatewayWithoutARecentCheckDoesNotClaimToAcceptKeys) {
+  ASSERT_TRUE(cache_.accepts_all_keys());
+  link_.is_connected = reaches_peer_ = false;
+  runtime.run_for(KeyCache::kMaxCheckAge + 1ms);
+  EXPECT_FALSE(cache_.accepts_all_keys());
 }
 
 TEST_F(KeyLoaderTest, RoundWithoutAnAnswerIsNoCheck) {
