@@ -98,6 +98,7 @@ Each file says who found the bug, how it showed, its cause, what was tried, and 
 - [A rehearsal on a copy of etcd by `--force-new-cluster` reached the live nodes](forced-etcd-copy-reaches-live-nodes.md)
 - [After `--force-new-cluster`, etcd's members can differ, and the status named a remedy that failed](forced-etcd-members-diverge.md)
 - [A foreign or unopened drive excused the only current replica](foreign-drive-excuses-a-replica.md)
+- [ffmpeg's overwrite was discarded if its URL was signed at the start of a second](fresh-ffmpeg-url-is-refused.md)
 - [A full cluster closed the trips of vehicles that kept retrying](full-cluster-closes-live-trips.md)
 - [After the rebuild of a full cluster, only one key could be enabled](full-cluster-refuses-key-enable.md)
 - [A full cluster refused the lifecycle rule that would free it](full-cluster-refuses-lifecycle-rule.md)

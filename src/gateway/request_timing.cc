@@ -61,10 +61,12 @@ void RequestTiming::fill_origin(RequestOrigin& origin) const {
             .appears_delayed = appears_delayed_,
             .write_source = origin.write_source};
   if (!arrival_.always_closes_early) return;
-  // A URL whose time followed the request's first byte is from a clock that is ahead.
+  // A URL whose time followed the request's first byte by more than the clocks' tolerance is from one that is ahead.
   const int64_t url_age_ms = runtime_.get_max_unix_time_ms() - (arrival_.signed_s * 1000);
-  origin.has_url_age = url_age_ms >= origin.head_age_ms && url_age_ms < kMarkLifetimeMs;
-  if (origin.has_url_age) origin.response_age_ms = static_cast<uint32_t>(url_age_ms);
+  origin.has_url_age =
+      url_age_ms + (kMaxCurrentSignatureAge / 1ms) >= origin.head_age_ms && url_age_ms < kMarkLifetimeMs;
+  if (origin.has_url_age)
+    origin.response_age_ms = static_cast<uint32_t>(std::max<int64_t>(url_age_ms, origin.head_age_ms));
 }
 
 bool RequestTiming::may_be_abandoned() const {

@@ -91,3 +91,11 @@ def test_ffmpeg_replaces_only_an_object_that_precedes_its_url(shared_cluster, s3
             if proxy != "haproxy":  # It drops a request whose close precedes its own connection to a gateway.
                 connection.shutdown(socket.SHUT_WR)
             wait_until(lambda: read_object(s3, bucket, "video") == b"video", "the upload is stored", timeout_s=10)
+
+
+def test_ffmpeg_replaces_an_object_with_a_url_that_is_dated_just_after_its_first_byte(s3, bucket):
+    s3.put_object(Bucket=bucket, Key="video", Body=b"earlier")
+    with use_signing_clock(lambda: time.time() + 1):
+        connection = start_upload(s3, bucket, b"video", user_agent="Lavf/61.7.100")
+    with connection:
+        assert read_response(connection).status == 200
